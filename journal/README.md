@@ -219,6 +219,7 @@ system as it is now, and explains its terms.
 - [Which known issues are assumptions, and why](assumptions.md). The argument for each, and two cases where it did not hold.
 - [A deletion ends one era](a-deletion-ends-one-era.md).
 - [Rejections that an accepted loss takes](outcomes-that-a-loss-takes.md).
+- [Answers that no board can give](answers-that-no-board-can-give.md).
 - [Answers that a board cannot know](answers-that-a-board-cannot-know.md).
 - [Recoveries and foundings that no server can tell apart](what-no-server-can-tell.md).
 
@@ -704,6 +705,12 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A resend without `follows` was called reused](bug-resend-without-follows.md)
 - [The Java client resent into a server's backlog](bug-resends-into-a-backlog.md)
 - [The resend of a confirmed move was invalid](bug-resent-move-is-invalid.md)
+- [The resend of a confirmed move was 404 after its first board was deleted](bug-outcome-is-deleted-with-its-decider.md)
+- [An edit that differed only in `ifVersion` took another's outcome](bug-other-version-takes-an-outcome.md)
+- [Moves were `aborted` that no retry could help](bug-settled-move-is-aborted.md)
+- [A held edit was applied twice if its client slept through a loss](bug-retry-after-a-long-sleep.md)
+- [A lost edit's version matched in an app that is no `VersionedState`](bug-undeclared-versions-match-after-a-loss.md)
+- [A survivor's fast clock misdated edits, and later expired new ones](bug-survivors-fast-clock.md)
 - [A resize kept a dead replica, and erased live ones](bug-resize-keeps-a-dead-replica.md)
 - [A respelled resend of an applied edit was `malformed` or `reused`](bug-respelled-resend-is-invalid.md)
 - [A resend that spelled a version otherwise was called reused](bug-respelled-version-is-reused.md)
