@@ -1,5 +1,6 @@
 package tessera.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,8 +94,17 @@ public sealed interface Command extends Request {
   /** Tells a server of this cluster about rivals that the directory is unable to record. */
   record SpreadFence(long cluster, List<Standing> rivals) implements Command {}
 
-  /** Asks a server of another cluster for its {@link Report.ServerHoldings}. */
-  record ShowHoldings() implements Command {}
+  /**
+   * Asks a server of another cluster for its {@link Report.ServerHoldings}.
+   *
+   * @param sealsThrough the highest group whose deletion is of interest, or null for any
+   */
+  record ShowHoldings(@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer sealsThrough)
+      implements Command {
+    public ShowHoldings() {
+      this(null);
+    }
+  }
 
   /**
    * Asks whether a server may join this cluster by itself. If it may, the answer is the {@link

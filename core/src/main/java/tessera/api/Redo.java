@@ -15,7 +15,8 @@ public sealed interface Redo extends Request {
   enum Kind {
     QUERY,
     OFFER,
-    MOVE
+    MOVE,
+    HALF
   }
 
   String board();
@@ -32,6 +33,7 @@ public sealed interface Redo extends Request {
               in.list(EventCodec::readEdit),
               in.number(),
               in.flag() ? new Witness(ServerId.read(in), in.number(), in.int31()) : null);
+      case HALF -> new Half(in.string(), EditId.read(in));
       case MOVE -> new Move(in.string(), EditId.read(in), in.list(RequestCodec::readPart));
     };
   }
@@ -65,6 +67,14 @@ public sealed interface Redo extends Request {
         witness.server().write(out);
         out.number(witness.epoch()).number(witness.majority());
       }
+    }
+  }
+
+  /** Has the board redo its part of the next move, since another board already has its own. */
+  record Half(String board, EditId id) implements Redo {
+    @Override
+    public void write(Encoder out) {
+      id.write(out.choice(Kind.HALF).string(board));
     }
   }
 

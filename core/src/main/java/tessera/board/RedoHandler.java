@@ -1,8 +1,11 @@
 package tessera.board;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Fingerprint;
@@ -49,6 +52,14 @@ record RedoHandler(Board board, PendingRequests requests, BoardAccount account, 
           new Request.Edit(
               move.id().subject(), move.id().client(), move.id().n(), atMillis, 0, move.parts()),
           unused -> answer.accept(report()));
+    } else if (request instanceof Redo.Half half && fork.awaits(half.id())) {
+      Event.Edit part = requireNonNull(fork.nextMove());
+      multicast(
+          List.of(part.withOps(translate(part, fork))),
+          growthAfter(0, part),
+          null,
+          List.of(),
+          answer);
     } else {
       answer.accept(report());
     }
@@ -57,32 +68,33 @@ record RedoHandler(Board board, PendingRequests requests, BoardAccount account, 
   private void take(Redo.Offer offer, ForkPoint fork, Consumer<Answer> answer) {
     var edits = new ArrayList<Event.Edit>();
     long growth = 0;
+    Event.Edit move = null;
     for (Event.Edit edit : offer.edits()) {
       if (edit.seq() != fork.reachedSeq() + edits.size() + 1) {
         continue;
       } else if (!isProven(edit, offer, fork) || growth > MAX_GROWTH_BYTES) {
         break;
       } else if (!edit.with().isEmpty()) {
-        if (!fork.awaits(edit.id())) {
-          edits.add(edit);
-        }
+        move = fork.awaits(edit.id()) ? null : edit;
         break;
       }
       edits.add(edit.withOps(translate(edit, fork)));
-      growth += BoardAccount.OUTCOME_BYTES;
-      if (board.state() instanceof SizedState sized) {
-        growth += sized.growthBound(edit.opsJson(), sized.memoryBytes() + growth);
-      }
+      growth = growthAfter(growth, edit);
     }
-    long tick = board.machine().dedupTable().tick();
     List<BoardMessage.Testimony> news = newTestimonyIn(offer, fork);
-    if (edits.isEmpty() && news.isEmpty()) {
+    if (edits.isEmpty() && move == null && news.isEmpty()) {
       answer.accept(report());
     } else {
-      multicast(
-          new BoardMessage.Redone(board.seq(), tick, board.timestamps(), growth, edits, news),
-          answer);
+      multicast(edits, growth, move, news, answer);
     }
+  }
+
+  private long growthAfter(long earlier, Event.Edit edit) {
+    return earlier
+        + BoardAccount.OUTCOME_BYTES
+        + (board.state() instanceof SizedState sized
+            ? sized.growthBound(edit.opsJson(), sized.memoryBytes() + earlier)
+            : 0);
   }
 
   /** A server that was cut off may have logged an edit which the majority then rejected. */
@@ -105,15 +117,22 @@ record RedoHandler(Board board, PendingRequests requests, BoardAccount account, 
     return fork.knows(testimony) ? List.of() : List.of(testimony);
   }
 
-  private void multicast(BoardMessage.Redone message, Consumer<Answer> answer) {
-    if (!requests.hasRoom() || !account.reserveNew(message.growthBytes())) {
+  private void multicast(
+      List<Event.Edit> edits,
+      long growth,
+      Event.@Nullable Edit nextMove,
+      List<BoardMessage.Testimony> testimonies,
+      Consumer<Answer> answer) {
+    if (!requests.hasRoom() || !account.reserveNew(growth)) {
       answer.accept(BoardRefusals.noRoomToGrow());
       return;
     }
+    long tick = board.machine().dedupTable().tick();
     requests.multicast(
-        message,
+        new BoardMessage.Redone(
+            board.seq(), tick, board.timestamps(), growth, edits, nextMove, testimonies),
         given -> {
-          account.release(message.growthBytes());
+          account.release(growth);
           answer.accept(given instanceof Answer.Reached ? report() : given);
         });
   }

@@ -101,7 +101,12 @@ public final class KeptCopies {
     this.redundancy = redundancy;
     this.offers =
         new RedoOffers(
-            self, redundancy.resolver(), redundancy.router(), deadlines, frozen.log()::format);
+            self,
+            redundancy.resolver(),
+            redundancy.router(),
+            deadlines,
+            frozen.log()::format,
+            new DeliveredSeqs(frozen.boards()));
     this.covered = new CoveredCopies(setAside, redundancy, clock);
     List<SetAsideCopy> expiring = setAside.followExpiring(this::onDropped);
     expiring.forEach(this::noteRelease);

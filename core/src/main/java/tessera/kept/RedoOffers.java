@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -17,6 +19,8 @@ import tessera.api.Redo;
 import tessera.api.Request;
 import tessera.base.Formats;
 import tessera.base.ServerId;
+import tessera.board.machine.BoardRefusals;
+import tessera.control.PairComparison;
 import tessera.discovery.BoardResolver;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -26,23 +30,25 @@ import tessera.routing.TimeoutQueue;
 /**
  * Offers a kept copy's edits to its board, which redoes them if nobody has edited it since the
  * accepted loss. A move is redone only when it is next on each of its boards, and then by the usual
- * commit, so it is never halved.
+ * commit, so it is never halved. If another board has its part already, this one's is redone alone.
  *
  * <p>The board says where to go on, so nothing is stored here, and several copies may offer at
  * once. The copy stays as it is.
  */
-public record RedoOffers(
+record RedoOffers(
     ServerId self,
     BoardResolver resolver,
     Router router,
     TimeoutQueue deadlines,
-    IntSupplier format) {
+    IntSupplier format,
+    DeliveredSeqs delivered) {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   /** The pause between tries doubles for as long as the board gets no further. */
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(20);
 
   private static final long MAX_PAUSE_NANOS = MINUTES.toNanos(10);
+  private static final Answer NOT_YET = new Answer.Unknown("the board has yet to go on");
   private static final int MAX_EDITS = 256;
 
   /** A quarter of what a group orders as one message. */
@@ -61,6 +67,10 @@ public record RedoOffers(
     private final CopySummary copy;
     private final HistoryCoverage.Source own;
     private final BooleanSupplier isKept;
+
+    /** The moves that another board was just found to have. */
+    private final Set<EditId> halves = new HashSet<>();
+
     private long reachedSeq = -1;
     private long pauseNanos = FIRST_PAUSE_NANOS;
 
@@ -120,6 +130,8 @@ public record RedoOffers(
         }
       } else if (point.move() == null) {
         offer(point, batchOf(page));
+      } else if (halves.remove(first.id())) {
+        ask(new Redo.Half(copy.board(), first.id()), this::goOnIfFurther);
       } else if (point.move().id().equals(first.id())) {
         Stream<String> boards = Stream.concat(Stream.of(copy.board()), first.with().stream());
         gatherParts(first.id(), boards.sorted().toList(), new ArrayList<>());
@@ -145,12 +157,17 @@ public record RedoOffers(
               ? new Redo.Witness(offers.self, roster.epoch(), roster.majority())
               : null;
       ask(
-          new Redo.Offer(copy.board(), point.eraSeq(), edits, copy.safeSeq(), witness),
+          new Redo.Offer(
+              copy.board(),
+              point.eraSeq(),
+              edits,
+              offers.delivered.safeSeqOf(group, copy),
+              witness),
           next -> {
-            if (next.reachedSeq() > reachedSeq || next.move() != null) {
+            if (next.move() != null) {
               goOnFrom(next);
             } else {
-              tryAgainLater();
+              goOnIfFurther(next);
             }
           });
     }
@@ -160,45 +177,77 @@ public record RedoOffers(
         ask(new Redo.Move(boards.get(0), move, parts), unused -> tryAgainLater());
         return;
       }
-      ask(
-          new Redo.Query(boards.get(parts.size())),
-          point -> {
-            if (point.move() != null && point.move().id().equals(move)) {
+      String board = boards.get(parts.size());
+      call(
+          board,
+          new Redo.Query(board),
+          answer -> {
+            if (answer instanceof Answer.RedoPoint point
+                && point.move() != null
+                && point.move().id().equals(move)) {
               parts.add(point.move().part());
               gatherParts(move, boards, parts);
+            } else if (board.equals(copy.board())
+                || answer.equals(BoardResolver.noSuchBoard(board))) {
+              onFailure(answer);
             } else {
-              tryAgainLater();
+              new PairComparison(
+                      this::call, copy.board(), board, it -> onCompared(it, move, answer))
+                  .begin();
             }
           });
     }
 
+    private void onCompared(PairComparison comparison, EditId move, Answer ofPartner) {
+      if (comparison.onlyOnPartner().contains(move)) {
+        halves.addAll(comparison.onlyOnPartner());
+        ask(new Redo.Half(copy.board(), move), this::goOnIfFurther);
+      } else if (comparison.agreesOn(move)) {
+        onFailure(ofPartner);
+      } else {
+        tryAgainLater();
+      }
+    }
+
+    private void goOnIfFurther(Answer.RedoPoint point) {
+      if (point.reachedSeq() > reachedSeq) {
+        goOnFrom(point);
+      } else {
+        tryAgainLater();
+      }
+    }
+
     private void ask(Redo request, Consumer<Answer.RedoPoint> then) {
-      long deadlineNanos = offers.deadlines.nanos() + TIMEOUT_NANOS;
-      boolean isOwn = request.board().equals(copy.board());
-      offers.resolver.resolveAfresh(
+      call(
           request.board(),
+          request,
+          answer -> {
+            if (answer instanceof Answer.RedoPoint point) {
+              then.accept(point);
+            } else {
+              onFailure(answer);
+            }
+          });
+    }
+
+    private void call(String board, Request request, Consumer<Answer> answer) {
+      long deadlineNanos = offers.deadlines.nanos() + TIMEOUT_NANOS;
+      boolean isOwn = board.equals(copy.board());
+      offers.resolver.resolveAfresh(
+          board,
           deadlineNanos,
           route -> {
             if (isOwn && !route.group().equals(group)) {
-              return;
-            }
-            if (isOwn && route.roster().isOfSameChain(copy.roster())) {
-              tryAgainLater();
+              answer.accept(BoardResolver.noSuchBoard(board));
+            } else if (isOwn && route.roster().isOfSameChain(copy.roster())) {
+              answer.accept(NOT_YET);
             } else {
               offers.router.submit(
-                  route,
-                  request,
-                  deadlineNanos,
-                  reply -> {
-                    if (reply.answer() instanceof Answer.RedoPoint point) {
-                      then.accept(point);
-                    } else {
-                      onFailure(reply.answer());
-                    }
-                  });
+                  route, request, deadlineNanos, reply -> answer.accept(reply.answer()));
             }
           },
-          this::onFailure);
+          failure ->
+              answer.accept(failure.equals(BoardRefusals.writtenOff(board)) ? NOT_YET : failure));
     }
 
     private void onFailure(Answer answer) {
@@ -208,6 +257,7 @@ public record RedoOffers(
     }
 
     private void tryAgainLater() {
+      halves.clear();
       offers.deadlines.after(pauseNanos, this::attempt);
       pauseNanos = Math.min(2 * pauseNanos, MAX_PAUSE_NANOS);
     }

@@ -463,8 +463,8 @@ public sealed interface BoardMessage {
    * still has this {@code seq}, and its {@link DedupTable} this tick.
    *
    * @param growthBytes the most heap that the edits can add
-   * @param edits their versions are translated. The last may be a part of a move, which is only
-   *     noted
+   * @param edits their versions are translated
+   * @param nextMove the part of a move that follows them, which is only noted
    */
   record Redone(
       long seq,
@@ -472,6 +472,7 @@ public sealed interface BoardMessage {
       Timestamps timestamps,
       long growthBytes,
       List<Event.Edit> edits,
+      Event.@Nullable Edit nextMove,
       List<Testimony> testimonies)
       implements BoardMessage {
     private static Redone read(Decoder in) {
@@ -481,15 +482,18 @@ public sealed interface BoardMessage {
           Timestamps.read(in),
           in.number(),
           in.list(EventCodec::readEdit),
+          in.flag() ? EventCodec.readEdit(in) : null,
           in.list(Testimony::read));
     }
 
     @Override
     public void write(Encoder out, int format) {
       timestamps.write(Kind.REDONE.begin(out, format).number(seq).number(tick));
-      out.number(growthBytes)
-          .list(edits, EventCodec::writeEdit)
-          .list(testimonies, Testimony::write);
+      out.number(growthBytes).list(edits, EventCodec::writeEdit).flag(nextMove != null);
+      if (nextMove != null) {
+        EventCodec.writeEdit(nextMove, out);
+      }
+      out.list(testimonies, Testimony::write);
     }
   }
 

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -67,7 +68,7 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
     fleet.runFor(NOTICED);
     fleet.crash(C);
     confirm(fleet.createBoard("north", D, E, F), D);
-    fleet.crash(D, E, F); // Too soon for them to have saved their mirrors.
+    fleet.crash(D, E, F); // Too soon for them to have saved that it is founded.
 
     goOnFromCWithout(A, B, D, E, F);
     fleet.restart(D, E, F);
@@ -78,6 +79,24 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
     List<ServerId> pinned =
         Objects.requireNonNull(fleet.server(C).directory().board("north")).settings().pinned();
     Violation.require(pinned.equals(List.of(D, E, F)), "a board stays pinned", "to %s", pinned);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it is ordered again only for 5 s", withExceptions = Violation.class)
+  void aDrainThatMustWaitForAServerOutlivesALossOfTheDirectory() {
+beginUnchecked(FleetLayout.of(6));
+fleet.createBoard("north", D, E, F);
+fleet.runFor(NOTICED);
+fleet.crash(C);
+order(new Command.Drain(F), A);
+fleet.crash(D, E);
+fleet.runFor(NOTICED);
+
+    goOnFromCWithout(A, B, D, E);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+
+    Violation.require(dutyOfF() == Duty.DRAINED, "a confirmed drain stays", "%s", dutyOfF());
   }
 
   private void missOrder(Command command) {

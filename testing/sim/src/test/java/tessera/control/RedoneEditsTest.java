@@ -6,6 +6,8 @@ import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -156,7 +158,6 @@ final class RedoneEditsTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "a move is redone only whole", withExceptions = Violation.class)
   void aMoveWithABoardThatHadNoLossIsRedone() {
     begin();
     fleet.runFor(NOTICED);
@@ -167,7 +168,42 @@ final class RedoneEditsTest extends TwoDirectoriesScenario {
 
     heal();
 
-    Violation.require(stateVia(A).contains("both"), "a confirmed edit stays", "%s", stateVia(A));
+    assertThat(stateVia(A)).contains("both");
+    assertThat(historyOf("east")).hasSize(1);
+    assertThat(((Report.Board) ask(new Command.Describe("north"), A)).halfMoves()).isEmpty();
+  }
+
+  @Test
+  void theLastEditIsRedoneIfOnlyOneOfItsServersReturns() {
+    begin();
+    giveUpMajority();
+    confirm("first", D);
+    confirm("last", D);
+    fleet.wipe(E); fleet.restart(E);
+
+    heal();
+
+    assertNorthGoesOnWith("first", "last");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a board remembers only its last fork", withExceptions = Violation.class)
+  void editsAreRedoneAfterASecondLoss() {
+    beginUnchecked(FleetLayout.of(8));
+    fleet.createBoard("north", D, E, F, G, H);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D, E, F));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
+    fleet.crash(H);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E, F, H), "north", true), A);
+    confirm("majority", D);
+
+    heal();
+
+    Violation.require(
+        stateVia(A).contains("majority"), "a confirmed edit stays", "%s", stateVia(A));
   }
 
   private void begin() {

@@ -408,7 +408,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     confirm("third", F);
     fleet.restart(D, E);
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before", "third");
+    assertNorthGoesOnWith("before", "second", "third");
   }
 
   /** They cannot know that they were declared lost, so the harm can only be bounded. */

@@ -114,6 +114,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     LOST.forEach(server -> fleet.network().cut(server, I));
     List.of(A, B, C, F).forEach(server -> fleet.network().repair(server, I));
     part();
+    edit("also chosen", I, east);
     edit("chosen", F, north);
 
     meet();
