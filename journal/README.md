@@ -772,6 +772,8 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A sole member trusted its disk after a reboot](bug-sole-member-trusts-its-disk.md)
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
 - [A sole seed took a `vouch` for a disk that it knew to be old](bug-sole-seed-takes-a-false-vouch.md)
+- [An unedited survivor took confirmed edits off its board](bug-unedited-survivor-drops-confirmed-edits.md)
+- [A watch stayed stalled for ever after an adoption](bug-watch-stalls-after-an-adoption.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
 - [After a reload, a board could be live without the planner's own edits](bug-stale-board-after-a-reload.md)
 - [A board that had moved refused short timeouts for ever](bug-stale-location-and-short-timeouts.md)
