@@ -4,13 +4,13 @@ import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ final class PackStore {
   private final int blockBytes;
   private final BlockCodec codec = new BlockCodec();
   private final Set<PackName> overlapping = new HashSet<>();
-  private final Map<Long, Successors> successors = new ConcurrentHashMap<>();
+  private volatile Map<Long, Successors> successors = Map.of();
   private @Nullable List<Pack> packs;
   private long lastBatch;
   private long damagedPacks;
@@ -125,7 +125,11 @@ final class PackStore {
 
   /** The protocol thread calls this. */
   void setSuccessors(long stream, Successors now) {
-    successors.compute(stream, (id, before) -> now.all().isEmpty() ? null : now);
+    if (!successorsOf(stream).equals(now)) {
+      var changed = new HashMap<>(successors);
+      changed.compute(stream, (id, before) -> now.all().isEmpty() ? null : now);
+      successors = changed;
+    }
   }
 
   /** Forgets what is known of a pack's file, which may have been replaced. */

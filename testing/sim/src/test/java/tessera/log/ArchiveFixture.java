@@ -1,6 +1,5 @@
 package tessera.log;
 
-import tessera.group.store.ImageRecovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import tessera.base.Build;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.Metrics;
+import tessera.group.store.ImageRecovery;
 import tessera.sim.world.SimulatedArchive;
 
 /** An archive beside a log on a simulated disk, with owners that know what they have appended. */
@@ -45,7 +45,8 @@ final class ArchiveFixture {
     rig = new LogFixture(seed, LogSettings.small());
     folder = rig.disk.archive();
     owners = IntStream.range(0, streams).mapToObj(Owner::new).toList();
-    restart();
+    rig.restart();
+    open();
   }
 
   /** Cuts the power. Each owner goes back to its checkpoint, and replays what came after it. */

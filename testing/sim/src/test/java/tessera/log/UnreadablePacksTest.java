@@ -1,12 +1,10 @@
 package tessera.log;
 
-import tessera.archive.Entry;
-import tessera.archive.Archive;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.archive.Archive;
+import tessera.archive.Entry;
 import tessera.archive.EntryPage;
 import tessera.log.ArchiveFixture.Owner;
 import tessera.sim.check.Violation;
