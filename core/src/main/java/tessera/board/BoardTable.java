@@ -44,6 +44,7 @@ public final class BoardTable {
   private final List<Runnable> openListeners = new ArrayList<>();
   private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
   private Consumer<Board> historyListener = board -> {};
+  private Runnable heapListener = () -> {};
   private BooleanSupplier isFenced = () -> false;
 
   public BoardTable(
@@ -100,6 +101,17 @@ public final class BoardTable {
   /** Takes note that the boards of some lane have grown or shrunk. */
   public void onHeapChanged() {
     resources.memory().onHeapChanged();
+    heapListener.run();
+  }
+
+  /** The listener is called after {@link #onHeapChanged}. */
+  public void setHeapListener(Runnable listener) {
+    heapListener = listener;
+  }
+
+  /** Returns how much this server must free before a board of this size can grow, or at most 0. */
+  public long lackToGrow(long boardBytes) {
+    return boardBytes / BoardAccount.SIZE_PER_FREE_BYTE - resources.memory().roomBelowLimit();
   }
 
   /** Creates the board for a group replica that has just been opened. */

@@ -1,5 +1,6 @@
 package tessera.directory;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -75,6 +76,9 @@ final class LoadIndex {
     String zone = "";
     boolean isDown;
     boolean isFull;
+
+    /** Is 0 if it is not known. */
+    long heapBytes;
 
     /** Empty until the server has registered. */
     List<Load> lanes = List.of();
@@ -205,6 +209,7 @@ final class LoadIndex {
   void update(FleetPosition position) {
     Host host = hostOf(position.id());
     host.zone = position.server().zone();
+    host.heapBytes = Objects.requireNonNullElse(position.server().heapBytes(), 0L);
     host.isDown = position.isDown();
     host.isFull = !position.hasRoom();
     if (host.cell != null) {

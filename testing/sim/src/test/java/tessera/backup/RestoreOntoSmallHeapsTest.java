@@ -110,9 +110,6 @@ class RestoreOntoSmallHeapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "placement does not know the servers' heaps",
-      withExceptions = BackupException.class)
   void aClusterThatFitsOnItsLargeServersIsRestoredBesideSmallOnes() {
     fleet = found(6);
     setHeap(PAST.bytes() / 4, fleet.serverIds().subList(3, 6));

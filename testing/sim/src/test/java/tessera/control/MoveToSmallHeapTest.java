@@ -166,9 +166,6 @@ class MoveToSmallHeapTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the directory moves no board for lack of memory",
-      withExceptions = Violation.class)
   void aBoardThatARepairHasPutOnASmallHeapGrowsAgainOnceALargeServerJoins() {
     begin(1, 5, E);
     restartWithHeap(700 << 10);
