@@ -212,7 +212,7 @@ final class BoardAccount {
     arrivals.releaseAllBut(newcomers);
     return newcomers.isEmpty()
         || (machine == null ? uploadBytes == 0 : isDirectory(machine))
-        || arrivals.reserveOn(newcomers, bytesToMove(need), need);
+        || arrivals.reserveOn(newcomers, bytesToMove(need), countedBytes, need);
   }
 
   /** Whether this server is not on the roster, and the board has its redundancy without it. */

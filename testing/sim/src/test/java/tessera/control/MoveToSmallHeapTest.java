@@ -122,6 +122,34 @@ class MoveToSmallHeapTest extends FleetScenario {
   }
 
   @Test
+  void aBoardThatGrowsAndShrinksWhileItIsBeingCopiedStillMoves() {
+    begin(1, 4);
+    restartWithHeap(HEAP_BYTES);
+    SimulatedBoard board = largeBoard(0);
+    for (int i = 0; i < 20; i++) {
+      apply(board, IntStream.range(0, 10).mapToObj(call -> Ops.annotate("c" + call, 4_000)));
+    }
+    fleet.network().narrow(D, 200_000);
+    order(new Command.Resize(board.name(), 4), A);
+    await(() -> board.isOn(D) && board.on(D).seq() > 0);
+
+    for (int first = 100; first < 400; first += 10) {
+      apply(
+          board,
+          IntStream.range(first, first + 10)
+              .boxed()
+              .flatMap(
+                  i -> Stream.of(Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000))));
+    }
+    fleet.runFor(Duration.ofMillis(200));
+    apply(board, IntStream.range(100, 400).mapToObj(i -> Ops.cancel("c" + i)));
+    fleet.runFor(Duration.ofMinutes(2));
+
+    assertThat(board.roster()).contains(D);
+    assertThat(status(A).troubles()).isEmpty();
+  }
+
+  @Test
   void aRepairMayUseTheLastOfTheRoom() {
     begin(1, 4);
     restartWithHeap(HEAP_BYTES / 2);
