@@ -30,7 +30,6 @@ final class Arrivals {
   private final BoardMemory memory;
   private final Clock clock;
   private final Map<ServerId, Long> reserved = new HashMap<>(0);
-  private long peakBytes;
   private @Nullable ServerId outgrown;
   private long retryNanos;
 
@@ -46,10 +45,12 @@ final class Arrivals {
     reserved.keySet().retainAll(kept);
   }
 
-  /** Returns whether all of these servers have these bytes reserved, which may include outcomes. */
-  boolean reserveOn(List<ServerId> newcomers, long bytes, long stateBytes, MoveNeed need) {
-    peakBytes = reserved.isEmpty() ? stateBytes : Math.max(peakBytes, stateBytes);
-    boolean hasShrunk = stateBytes < peakBytes / 5 * 4;
+  boolean isEmpty() {
+    return reserved.isEmpty();
+  }
+
+  /** Returns whether all of these servers have room reserved. */
+  boolean reserveOn(List<ServerId> newcomers, long bytes, MoveNeed need, boolean hasShrunk) {
     for (ServerId server : newcomers) {
       if (!reserved.containsKey(server)) {
         boolean mayTry = !server.equals(outgrown) || clock.nanos() >= retryNanos;
