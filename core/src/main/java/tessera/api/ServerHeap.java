@@ -122,6 +122,11 @@ public final class ServerHeap {
     clientBytes = usedBytes;
   }
 
+  /** Returns whether the clients hold so much that they should be sent little at a time. */
+  public boolean areClientsBacklogged() {
+    return clientBytes.getAsLong() > limitOf(HeapShare.UNSENT) / 4;
+  }
+
   /** Copies and clients draw on the same heap, of which the clients always keep a part. */
   long limitOfCopies() {
     long forClients = Math.max(clientBytes.getAsLong(), (long) (LEAST_FOR_CLIENTS * elasticBytes));

@@ -240,7 +240,7 @@ public final class BoardWatcher {
           history.read(
               board.name(),
               seq,
-              catchUp.throughSeq - seq,
+              Math.min(catchUp.throughSeq - seq, history.budget().scaled(HistoryPage.MAX_EDITS)),
               () -> phase == catchUp,
               page -> onOwnPage(catchUp, page));
     } else {
@@ -280,6 +280,9 @@ public final class BoardWatcher {
       }
       send(edit);
       catchUp.lostBytes -= sizeOf(edit);
+      if (isPaused && history.budget().areClientsBacklogged()) {
+        break; // The rest is read again once the client has room for it.
+      }
     }
     if (phase == catchUp && catchUp.lostBytes > MAX_BACKLOG_BYTES) {
       counters.backlogOverflows().increment();
