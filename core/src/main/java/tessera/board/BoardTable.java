@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -81,12 +82,32 @@ public final class BoardTable {
   /**
    * Runs the recovery of the server's log, which opens the boards that are in it.
    *
-   * @throws HeapTooSmallException if they have filled a larger heap than this one
+   * @throws HeapTooSmallException if they have filled a larger heap, and one cannot wait
    */
   public void recover(Runnable recovery) {
     BoardMemory memory = resources.memory();
-    memory.recover(new HeapRecord(resources.log(), memory.heapBytes()), recovery);
+    var record = new HeapRecord(resources.log(), memory.heapBytes());
+    if (record.isOutgrown() && !canReadEachLog()) {
+      throw new HeapTooSmallException(record.advice());
+    }
+    memory.recover(record, recovery);
     resources.histories().onRecovered();
+  }
+
+  /** Says what heap the boards need, if they have filled a larger one than this. */
+  public Optional<String> heapAdvice() {
+    return Optional.of(resources.memory()).filter(BoardMemory::isOutgrown).map(BoardMemory::advice);
+  }
+
+  /** Even a checkpoint that is not restored is read, and takes twice its size meanwhile. */
+  private boolean canReadEachLog() {
+    long mostBytes = Math.max(heap.bytes(), ServerHeap.PROCESS_BYTES) / 5;
+    for (int group : resources.log().ledgers(Log.Namespace.GROUP)) {
+      if (resources.log().ledger(Log.Namespace.GROUP, group).contentBytes() > mostBytes) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public ServerHeap heap() {

@@ -16,6 +16,7 @@ public final class LoggedEdits {
   /** Whether the log may have an edit, or a share of one. */
   public static boolean mayBeIn(Board replica) {
     return replica.hasAppliedEdits()
+        || replica.isUnopened()
         || !replica.pending().isEmpty()
         || replica.group().hasUndelivered(bytes -> bytes == null || !isOfFounding(bytes));
   }

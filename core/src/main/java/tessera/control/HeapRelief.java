@@ -10,8 +10,8 @@ import tessera.board.BoardTable;
 import tessera.board.MoveNeed;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryChange;
-import tessera.discovery.DirectoryClient;
 import tessera.directory.DirectoryMirror;
+import tessera.discovery.DirectoryClient;
 import tessera.routing.MonitoredServers;
 import tessera.runtime.Clock;
 
@@ -69,9 +69,12 @@ public final class HeapRelief {
         return;
       }
       BoardEntry board = mirror.directory().boardOf(replica.group().id());
-      if (board != null && !board.settings().pinned().contains(self.host()) && board.roster().contains(self)) {
+      if (board != null
+          && !board.settings().pinned().contains(self.host())
+          && board.roster().contains(self)) {
         searches++;
-        leavingBytes += isLeaving(board, replica) || sendAway(board, replica) ? replica.memoryBytes() : 0;
+        leavingBytes +=
+            isLeaving(board, replica) || sendAway(board, replica) ? replica.memoryBytes() : 0;
       }
     }
   }

@@ -72,10 +72,10 @@ final class RoomFinder {
             .map(FleetPosition::cell)
             .collect(Collectors.toSet());
     return directory.positions().stream()
-            .filter(position -> position.isActive() && cells.contains(position.cell()))
-            .map(FleetPosition::id)
-            .filter(server -> server.sameHost(self) || monitoredServers.mayBeUp(server))
-            .filter(fits)
-            .toList();
+        .filter(position -> position.isActive() && cells.contains(position.cell()))
+        .map(FleetPosition::id)
+        .filter(server -> server.sameHost(self) || monitoredServers.mayBeUp(server))
+        .filter(fits)
+        .toList();
   }
 }

@@ -1,11 +1,11 @@
 package tessera.directory;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.directory.LoadIndex.Cell;
 import tessera.directory.LoadIndex.Host;
@@ -62,7 +62,8 @@ final class RosterBuilder {
             .thenComparingInt(this::inZoneOf)
             .thenComparing(load -> !hasRoomFor(load))
             .thenComparing(load -> !participants.contains(load))
-            .thenComparingDouble(load -> bytesWithBoardOn(load.host) / (knowsHeaps ? load.host.heapBytes : 1))
+            .thenComparingDouble(
+                load -> bytesWithBoardOn(load.host) / (knowsHeaps ? load.host.heapBytes : 1))
             .thenComparingInt(load -> load.replicas)
             .thenComparingInt(load -> load.preferredSequencerCount);
     while (size() < size) {

@@ -67,6 +67,12 @@ public record ServerEntry(
     long incarnation =
         siblings != null && lane.lane() < laneCount() ? siblings.get(lane.lane() - 1) : 0;
     return new ServerEntry(
-        new Member(lane, incarnation), address.withLane(lane.lane()), zone, apps, siblings, build, heapBytes);
+        new Member(lane, incarnation),
+        address.withLane(lane.lane()),
+        zone,
+        apps,
+        siblings,
+        build,
+        heapBytes);
   }
 }

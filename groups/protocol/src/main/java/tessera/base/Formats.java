@@ -33,6 +33,9 @@ public final class Formats {
   /** A kept copy is duplicated on other servers, and stores its name. */
   public static final int DUPLICATED_COPIES = 12;
 
+  /** The directory knows the servers' heaps, and moves boards off one that is full. */
+  public static final int HEAP_PLACEMENT = 12;
+
   /** A board gets its retention while it is founded. */
   public static final int FOUNDING_RETENTION = 12;
 

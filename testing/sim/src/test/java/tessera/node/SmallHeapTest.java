@@ -2,8 +2,6 @@ package tessera.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -21,7 +19,6 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
-import tessera.board.HeapTooSmallException;
 import tessera.group.api.Group;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -298,7 +295,7 @@ class SmallHeapTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aServerRefusesToStartWithAHeapThatItsBoardsHaveOutgrown(boolean isByOutcomes) {
+  void aServerDoesNotOpenABoardThatHasOutgrownItsHeap(boolean isByOutcomes) {
     fleet = withSnapshots(true);
     fleet.server(C).setHeap(32 * HEAP_BYTES);
     fleet.restart(C);
@@ -312,9 +309,16 @@ class SmallHeapTest {
     fleet.crash(C);
 
     fleet.server(C).setHeap(HEAP_BYTES);
-    assertThatThrownBy(() -> fleet.restart(C))
-        .isInstanceOf(HeapTooSmallException.class)
-        .hasMessageContaining("it has 1 MiB");
+    for (int start = 0; start < 2; start++) {
+      fleet.restart(C);
+      fleet.runFor(Duration.ofSeconds(10));
+      assertThat(waitsAt(north, C)).isTrue();
+      assertThat(
+              fleet.server(C).metric("board_state_bytes") + fleet.server(C).metric("outcome_bytes"))
+          .isLessThan(HEAP_BYTES);
+      assertThat(fleet.server(C).node(0).boards().heapAdvice().orElseThrow())
+          .contains("it has 1 MiB");
+    }
 
     fleet.server(C).setHeap(24 * HEAP_BYTES);
     fleet.restart(C);
@@ -323,7 +327,7 @@ class SmallHeapTest {
   }
 
   @Test
-  void theHeapThatARefusalNamesHoldsWhatHasGrownSinceTheLastRecord() {
+  void theHeapThatAServerAsksForHoldsWhatHasGrownSinceTheLastRecord() {
     fleet.server(C).setHeap(512 * HEAP_BYTES);
     fleet.restart(C);
     fleet.settle();
@@ -337,9 +341,10 @@ class SmallHeapTest {
     fleet.crash(C);
 
     fleet.server(C).setHeap(HEAP_BYTES);
-    String refusal = catchThrowable(() -> fleet.restart(C)).toString();
+    fleet.restart(C);
+    String advice = fleet.server(C).node(0).boards().heapAdvice().orElseThrow();
 
-    long namedBytes = Long.parseLong(refusal.replaceAll(".*a heap of (\\d+) MiB.*", "$1")) << 20;
+    long namedBytes = Long.parseLong(advice.replaceAll(".*a heap of (\\d+) MiB.*", "$1")) << 20;
     assertThat(namedBytes).isGreaterThan(needBytes);
     fleet.server(C).setHeap(namedBytes);
     fleet.restart(C);
