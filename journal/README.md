@@ -467,6 +467,8 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
 - [Answers for a dead server kept their room for ever](bug-dead-reader-keeps-room.md)
+- [Reads of several large boards were refused too soon, and for a false reason](bug-reads-of-several-boards-lack-room.md)
+- [Placement ignored the sizes of heaps](bug-placement-ignores-heaps.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)

@@ -14,3 +14,6 @@
 **Test.** `CopyShortageTest` runs each shortage with one lane and with eight. See also `SingleLaneCopyRoomTest`, `MultiBoardReadTest` and `RpcStreamsTest.aMessageLosesItsRoomOnlyIfNoMoreOfItArrives`.
 
 **Cost.** Fewer reads of large single boards run at once on a small heap. A server with one lane refuses what it used to overfill its heap with. An answer of over 2 MiB is refused if its stream carries less than 64 KiB in 15 s. No format changes.
+
+**What is left.** On real servers with 700 MB, all 20 reads of three full boards were served during a flood. A member with eight lanes refused 3 of 5 reads of eight full boards as `overloaded`, and one with a single lane none. The likely cause is that lanes serialize at the same moment, and that a copy between two lanes counts on both.
+One of five such reads through a server without the boards was still refused as not answered in time, which was not explained.
