@@ -93,6 +93,9 @@ public final class Formats {
   /** A lane stores the number of its newest history file, and a history its replaced edits. */
   public static final int HISTORY_SUCCESSION = 12;
 
+  /** A full disk's log lists a ledger's frames, and moves them one by one. */
+  public static final int MOVED_FRAMES = 12;
+
   /** A restore can upload a board's history. */
   public static final int RESTORED_HISTORY = 12;
 

@@ -72,7 +72,7 @@ public final class SegmentedLog implements Log {
             tail,
             settings,
             survey,
-            () -> format() > Formats.OLDEST_WRITTEN,
+            () -> format() >= Formats.MOVED_FRAMES,
             this::wakeReclaimer,
             clock);
     writer =

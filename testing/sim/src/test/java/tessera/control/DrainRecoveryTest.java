@@ -1,6 +1,5 @@
 package tessera.control;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
@@ -84,13 +84,13 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
   @Test
   @ExpectedToFail(value = "it is ordered again only for 5 s", withExceptions = Violation.class)
   void aDrainThatMustWaitForAServerOutlivesALossOfTheDirectory() {
-beginUnchecked(FleetLayout.of(6));
-fleet.createBoard("north", D, E, F);
-fleet.runFor(NOTICED);
-fleet.crash(C);
-order(new Command.Drain(F), A);
-fleet.crash(D, E);
-fleet.runFor(NOTICED);
+    beginUnchecked(FleetLayout.of(6));
+    fleet.createBoard("north", D, E, F);
+    fleet.runFor(NOTICED);
+    fleet.crash(C);
+    order(new Command.Drain(F), A);
+    fleet.crash(D, E);
+    fleet.runFor(NOTICED);
 
     goOnFromCWithout(A, B, D, E);
     fleet.restart(D, E);

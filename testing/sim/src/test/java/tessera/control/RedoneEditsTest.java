@@ -179,7 +179,8 @@ final class RedoneEditsTest extends TwoDirectoriesScenario {
     giveUpMajority();
     confirm("first", D);
     confirm("last", D);
-    fleet.wipe(E); fleet.restart(E);
+    fleet.wipe(E);
+    fleet.restart(E);
 
     heal();
 

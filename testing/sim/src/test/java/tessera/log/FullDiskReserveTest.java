@@ -2,6 +2,7 @@ package tessera.log;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.log.Log.Namespace.SERVER;
 import static tessera.log.LogFixture.bytes;
 import static tessera.log.LogFixture.replay;
 
@@ -205,6 +206,42 @@ final class FullDiskReserveTest {
     rig.restart();
     assertThat(numbers.stream().map(number -> replay(rig.group(number)))).isEqualTo(before);
     assertThat(numbers).noneMatch(number -> rig.group(number).wasDamaged());
+  }
+
+  @Test
+  void aLedgerThatIsPartlyMovedCanBeTakenOverAndDivided() {
+    rig.inNewestFormat();
+    writeLedger(1, 3 * SEGMENT_BYTES);
+    rig.group(1).append(2, bytes("record"));
+    rig.settle();
+    ((StoredLedger) rig.group(1)).evacuate(() -> {});
+    rig.settle();
+    List<String> before = replay(rig.group(1));
+    rig.log.makeRoom(0);
+    rig.settle();
+    assertThat(rig.disk.segments()).doesNotContain(0L);
+
+    rig.log.ledger(SERVER, 100).takeOver(rig.group(1), bytes("copy"));
+    rig.group(1).erase();
+    rig.settle();
+    rig.restart();
+    assertThat(replay(rig.log.ledger(SERVER, 100))).isEqualTo(before);
+
+    List<Extent> extents = rig.log.ledger(SERVER, 100).extents();
+    for (int i = 0; i < extents.size(); i++) {
+      rig.log.ledger(SERVER, 101 + i).referTo(extents.get(i), bytes("part"));
+    }
+    rig.log.ledger(SERVER, 100).erase();
+    rig.settle();
+    rig.restart();
+    var joined = new StringBuilder();
+    for (int i = 0; i < extents.size(); i++) {
+      rig.log
+          .ledger(SERVER, 101 + i)
+          .replay(part -> joined.append(LogFixture.text(part)), none -> {});
+    }
+    String checkpoint = before.get(0).substring(1, before.get(0).length() - 1);
+    assertThat(joined).hasToString(checkpoint + "record");
   }
 
   @Test
