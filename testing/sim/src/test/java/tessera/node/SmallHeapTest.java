@@ -14,12 +14,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -431,6 +433,22 @@ class SmallHeapTest {
     }
 
     assertThat(mostKept).isLessThan(HEAP_BYTES / 6 * 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member that waits before a message asks for no snapshot",
+      withExceptions = Violation.class)
+  void aMemberGoesOnOnceItsBoardHasShrunk() {
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    outgrowC(north);
+    fleet.restart(C);
+    fleet.runUntil(() -> waitsAt(north, C));
+
+    confirm(north, cancellations(1, 251));
+    fleet.runFor(Duration.ofMinutes(6));
+
+    Violation.require(!waitsAt(north, C), "a replica that fits goes on", "%s still waits", C);
   }
 
   private void confirmAtOnce(SimulatedBoard board, String[] ops) {
