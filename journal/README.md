@@ -344,15 +344,18 @@ which test shows it, and what the fix cost.
 
 Each leaves a case that is among [the known issues](../docs/known-issues.md#known-issues).
 
+- [A backup could miss a renamed kept copy, or save one that cannot be restored](bug-backup-mishandles-kept-copies.md)
 - [A flood of some boards had its subject refused on all others](bug-flood-shuts-out-its-subjects-other-boards.md)
 - [A server that was killed while its disk was full stayed full for good](bug-full-disk-spends-its-reserve.md)
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
 - [A kept copy was on one disk, and no drain moved it](bug-kept-copy-on-one-disk.md)
 - [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
+- [An orphan dropped the history that it had not imported](bug-orphan-drops-its-import.md)
 - [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
 - [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
+- [A kept copy that had just been listed was forgotten when its server died](bug-shown-copy-is-forgotten.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
 

@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.app.App;
+import tessera.app.State;
+import tessera.board.BackupReader;
 import tessera.board.Salvage;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardRefusals;
@@ -49,6 +52,9 @@ final class CopyReplay {
   private @Nullable Answer failure;
   private Event.@Nullable Snapshot snapshot;
 
+  /** The state as a backup needs it. For a user's app it is made only if a backup asks. */
+  private @Nullable Answer forBackup;
+
   CopyReplay(String name, SetAsideCopy copy, List<App> apps, LongUnaryOperator renumbering) {
     this.name = name;
     this.renumbering = renumbering;
@@ -57,6 +63,9 @@ final class CopyReplay {
 
   /** Whether this pass has kept what the request needs. */
   boolean mayServe(Request request) {
+    if (request instanceof BackupRequest.Copy) {
+      return snapshot == null || forBackup != null || failure != null;
+    }
     return !(request instanceof Request.History it) || it.after() >= pageAfter;
   }
 
@@ -79,6 +88,7 @@ final class CopyReplay {
         return;
       } else if (step instanceof SetAsideCursor.End end) {
         finish(open, end.isWhole());
+        prepareBackup(open, request, roomBytes - open.heapBytes());
       } else {
         failure = RoutingRefusals.catchingUp(name + " was moved on its disk while it was read");
       }
@@ -107,6 +117,8 @@ final class CopyReplay {
       return pageFor(history);
     } else if (summary == null) {
       return null;
+    } else if (request instanceof BackupRequest.Copy copy) {
+      return snapshot == null ? stateFor(copy.asRead()) : forBackup;
     }
     return request instanceof Request.Read read
         ? stateFor(read)
@@ -206,6 +218,23 @@ final class CopyReplay {
             logBytes,
             isReadWhole,
             last);
+  }
+
+  private void prepareBackup(Salvage ended, Request request, long freeBytes) {
+    BoardStateMachine machine = ended.machine();
+    Event.Snapshot shown = snapshot;
+    if (machine == null || shown == null) {
+      return;
+    }
+    State state = machine.content().state();
+    if (request instanceof BackupRequest.Copy || !BackupReader.needsTest(state)) {
+      byte[] saved = BackupReader.restorableCopyOf(state, shown.stateJson(), freeBytes);
+      forBackup =
+          saved == null
+              ? impossible("its server lacks the memory to test that " + name + " can be restored")
+              : new Answer.Found(
+                  new Event.Snapshot(name, shown.seq(), shown.hash(), 0, saved, List.of()));
+    }
   }
 
   private static Answer impossible(String why) {

@@ -54,14 +54,16 @@ public record CopyRouter(
   /** Answers a client's request that this class {@link #includes} exactly once, by the deadline. */
   public void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
     String name = boardIn(request);
-    if (request instanceof BackupRequest.Export export) {
+    if (request instanceof BackupRequest.Export export && !(export instanceof BackupRequest.Copy)) {
       submit(export.asRead(), deadlineNanos, read -> answer.accept(export.answerFrom(read)));
     } else if (request instanceof Command.Delete) {
       delete(
           request,
           deletion.deadlineOfServer(deadlineNanos),
           given -> deletion.conclude(name, given, deadlineNanos, answer));
-    } else if (request instanceof Request.Read || request instanceof Request.History) {
+    } else if (request instanceof Request.Read
+        || request instanceof Request.History
+        || request instanceof BackupRequest.Copy) {
       locate(name, deadlineNanos, holders -> read(holders, request, deadlineNanos, answer), answer);
     } else {
       answer.accept(BoardRefusals.keptCopy(name));
@@ -168,7 +170,7 @@ public record CopyRouter(
   public void serve(Request forwarded, Consumer<Answer> answer) {
     Request request = unwrapped(forwarded);
     if (request instanceof Command.ListCopies) {
-      lanes.readAll(
+      lanes.<Report.Copies>askAll(
           KeptCopies::list,
           all ->
               answer.accept(

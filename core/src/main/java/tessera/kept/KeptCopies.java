@@ -70,6 +70,7 @@ public final class KeptCopies {
   private final CopyReader reader;
   private final Clock.Timer examinationTimer;
   private final Map<String, LocalCopy> byName = new LinkedHashMap<>();
+  private Consumer<Runnable> afterRecorded = Runnable::run;
   private final List<Runnable> listeners = new ArrayList<>();
 
   /** The copies that were deleted or found redundant, by name, until they expire. */
@@ -126,7 +127,17 @@ public final class KeptCopies {
     reader.useWorker(worker);
   }
 
-  public Report.Copies list() {
+  /** Sets what runs an action once the directory knows this lane's copies, or has not answered. */
+  void useRecord(Consumer<Runnable> other) {
+    afterRecorded = other;
+  }
+
+  /** Lists the copies once they are on record, so that one which was shown stays listed. */
+  void list(Consumer<Report.Copies> done) {
+    afterRecorded.accept(() -> done.accept(listNow()));
+  }
+
+  private Report.Copies listNow() {
     updateFrozen("");
     return new Report.Copies(byName.values().stream().map(kept -> kept.describe(self)).toList());
   }
