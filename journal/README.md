@@ -414,6 +414,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [The dry run of an adoption did not announce a deletion](bug-adoption-deletes-unannounced.md)
 - [An adoption hid a board that was being made at the cut](bug-adoption-hides-an-abandoned-founding.md)
 - [A board's affinity forged rows in the list of boards](bug-affinity-forges-rows.md)
+- [Replacing disks in turn erased most of a large audit log](bug-all-clears-ignore-the-audit-log.md)
 - [An action started with its audit record on one disk](bug-an-audit-record-on-one-disk.md)
 - [An import dropped the history that it had not yet imported](bug-an-import-gives-up-history.md)
 - [A server that a board had outgrown could not be drained](bug-an-outgrown-server-is-never-drained.md)

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import tessera.base.ServerId;
 import tessera.group.GroupNode;
 import tessera.io.FileGuard;
@@ -35,8 +36,13 @@ public final class AuditDisk {
             server -> isDown(stack.liveness().verdict(server)),
             () -> node.directory().roster().servers().equals(List.of(name)),
             () ->
-                !node.directory().positions().stream().allMatch(it -> it.hasRoom() || it.isDown()));
-    return new ReplicatedAuditLog(node.self(), store, fleet, stack.links(), stack.clock());
+                !node.directory().positions().stream().allMatch(it -> it.hasRoom() || it.isDown()),
+            () ->
+                Stream.ofNullable(node.directory().position(name))
+                    .anyMatch(it -> it.isActive() && it.isDown()));
+    var log = new ReplicatedAuditLog(node.self(), store, fleet, stack.links(), stack.clock());
+    node.useAuditCopies(log.copies());
+    return log;
   }
 
   private static boolean isDown(Verdict verdict) {

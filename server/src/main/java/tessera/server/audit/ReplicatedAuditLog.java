@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.base.Member;
+import tessera.control.AuditCopies;
 import tessera.link.Links;
 import tessera.runtime.Clock;
 import tessera.server.audit.AdminAction.Minimum;
@@ -144,6 +145,10 @@ public final class ReplicatedAuditLog implements AuditLog {
             self.incarnation(), store, () -> copyTimer.setWithin(0), this::onNewJournal);
     this.replicator = new JournalReplicator(journals, store, fleet, links, clock, this::onCopied);
     new EarlierSpending(self, store, clock).chargeTo(rations);
+  }
+
+  AuditCopies copies() {
+    return replicator;
   }
 
   @Override

@@ -36,7 +36,7 @@ final class AuditCluster {
   final class Server {
     final TestServer process;
     final Path folder;
-    final AuditLog log;
+    final ReplicatedAuditLog log;
     private final JournalFiles files;
 
     /** The targets of the actions that the audit log has let start. */
@@ -58,7 +58,7 @@ final class AuditCluster {
       var store = new JournalStore(files, later, later, process.clock);
       var fleet =
           new JournalReplicator.Fleet(
-              () -> placementFor(name), server -> false, () -> false, () -> false);
+              () -> placementFor(name), server -> false, () -> false, () -> false, () -> false);
       this.log = new ReplicatedAuditLog(process.member, store, fleet, process.links, process.clock);
     }
 

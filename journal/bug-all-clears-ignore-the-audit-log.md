@@ -1,0 +1,26 @@
+# Replacing disks in turn erased most of a large audit log
+
+## How it showed
+
+An independent test of the operator's tools wiped three servers one after another, and waited for `ok-to-stop` and `/readyz` each time. About 200,000 of 320,000 audit records were lost.
+
+## Cause
+
+The all-clears waited for replicas and histories, but not for the audit log's copies. A drain did not either.
+
+## Fix
+
+A new disk counts as filled only once each neighbour that runs has said that it has no copies left to make (`JournalRefill`). A drained or removed server is cleared only once two others have its records (`AuditCopies`).
+The question is an empty append to a journal that does not exist, so it needs no new format. A server of `4ee577bd` always answers that it has finished.
+
+## Cost
+
+A new disk is ready up to a second later, and later still beside a large audit log.
+
+## What is left
+
+A dead server's removal ends when its boards are rebuilt, even if its audit records are still being copied. They have two other copies meanwhile.
+
+## Test
+
+`AuditAllClearTest` for the copies, and `ReadinessTest.aNewDiskWaitsForTheAuditLog` for the all-clears.
