@@ -67,6 +67,37 @@ describe("the edit of a closed client", () => {
     expect(applied()).toEqual(["old", "new"]);
   });
 
+  test("goes before the next edit of a tab whose earlier one is under way", async () => {
+    const [busy, closed] = [await browser.connect("ines"), await browser.connect("ines")];
+    world.cluster.orderMillis = () => 1_500;
+    world.cluster.fate = ({ boards }) =>
+      JSON.stringify(boards).includes("old") ? "refused" : "served";
+    append(busy, "first");
+    append(closed, "old");
+    await browser.run(200);
+    closed.close();
+    await browser.run(200);
+
+    world.cluster.fate = () => "served";
+    append(busy, "new");
+    await browser.run(6_000);
+
+    expect(applied()).toEqual(["first", "old", "new"]);
+  });
+
+  test("goes before the next edit of a tab whose connection the browser has closed", async () => {
+    const opened = vi.spyOn(indexedDB, "open");
+    const other = await browser.connect("ines");
+    other.open("notes", json);
+    await leave(await browser.connect("ines"), "old");
+
+    forceCloseDatabase(opened.mock.results[0]?.value.result);
+    append(other, "new");
+    await browser.run(1_000);
+
+    expect(applied()).toEqual(["old", "new"]);
+  });
+
   test("goes before the first edit of a client that has another seed", async () => {
     await leave(await browser.connect("ines", browser.tab(), { servers: ["http://s1"] }), "old");
     world.cluster.dialMillis = 300;

@@ -5,12 +5,23 @@ import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
 import type { Retries } from "./retry.ts";
 import { MAX_EARLIER_NAMES, type Name } from "./store.ts";
-import { type Answer, type Denial, ended, isRetryable, type Ok, type Verdict } from "./wire.ts";
+import { displaced } from "./unsendable.ts";
+import {
+  type Answer,
+  type Denial,
+  ended,
+  isRetryable,
+  type Ok,
+  type Snapshot,
+  type Verdict,
+} from "./wire.ts";
 
 /** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
 /** How far ahead of a server's clock the API lets `at` be. */
 const MAX_AHEAD_MILLIS = 60_000;
+/** An edit stays `held` for as long as the board that decides the move in its way is down. */
+const OUTAGES = ["unreachable", "no_majority", "held"];
 
 export interface Names {
   /** Whose names they are. Another subject may use the same ones. */
@@ -95,7 +106,7 @@ export async function submit(
   const { environment } = fleet;
   let deadline = environment.now() + fleet.settings.patienceMs;
   const hasPatience = ({ reason }: { reason: string }) => {
-    const isOutage = reason === "unreachable" || reason === "no_majority" || names.isStalled(edit);
+    const isOutage = OUTAGES.includes(reason) || names.isStalled(edit);
     // The time that a user takes to sign in again must not cost them their edits either.
     if (fleet.awaitsToken() || (edit.isKept && isOutage))
       deadline = environment.now() + fleet.settings.patienceMs;
@@ -127,6 +138,8 @@ export async function submit(
         deadline += environment.now() - since;
         continue;
       }
+      const objection = displaced(edit);
+      if (objection) return objection;
       name = names.rename(edit, at);
     }
     const failure = await edit.naming;
@@ -151,6 +164,10 @@ export async function submit(
     const inDoubt = edit.doubts.size > 0;
     const mayBeApplied = inDoubt || name.earlier !== undefined;
     if (answer.status === "rejected") {
+      // A board that is down aborts a move, but so does one that is full, which may never end.
+      const isHalfSpent = deadline - environment.now() < fleet.settings.patienceMs / 2;
+      if (edit.isKept && isHalfSpent && (await isVoterDown(fleet, edit)))
+        deadline = environment.now() + fleet.settings.patienceMs;
       // This outcome is final for this name, so it is safe to retry under a new one.
       const isLast = inDoubt && name.earlier?.length === MAX_EARLIER_NAMES;
       if (!hasPatience(answer) || isLast) return ended("failed", answer);
@@ -212,6 +229,15 @@ export async function submit(
     }
   }
   return undefined;
+}
+
+async function isVoterDown(fleet: Fleet, edit: LocalEdit): Promise<boolean> {
+  const voters = edit.boards.filter((board) => board !== edit.decider);
+  return (await Promise.all(voters.map((board) => readOnce(fleet, board)))).some(isRetryable);
+}
+
+function readOnce(fleet: Fleet, board: string) {
+  return fleet.ask<Ok<Snapshot>>(board, { type: "read", board }, fleet.retries());
 }
 
 /** Whether the board's present server shows that this timestamp is not ahead of its clock. */

@@ -85,6 +85,7 @@ export function merged(rows: readonly Row[], nextId: (former: number) => number)
         ops: withVersions(ops, (id) => -idOf(id)),
       }));
       const undoes = row.undoes === undefined ? undefined : idOf(row.undoes);
-      return { ...row, parts, undoes, needs: row.needs?.map(idOf), id: idOf(row.id) };
+      const [needs, unseen] = [row.needs?.map(idOf), row.unseen?.map(idOf)];
+      return { ...row, parts, undoes, needs, unseen, id: idOf(row.id) };
     });
 }
