@@ -245,8 +245,7 @@ test("an edit that a tab adopts goes after those that it has loaded", async () =
   expect(applied()).toEqual(["old", "new"]);
 });
 
-// The taker gives the edit a name of its own, by which the first tab does not know it.
-test.fails("a tab shows an edit once, although another has taken it over and sent it", async () => {
+test("a tab shows an edit once, although another has taken it over and sent it", async () => {
   const first = await browser.connect("ines");
   const notes = first.open("notes", json);
   world.cluster.create("other", json, []);
@@ -269,7 +268,7 @@ test.fails("a tab shows an edit once, although another has taken it over and sen
   expect(longest).toBeLessThan(2);
 });
 
-test.fails("an edit that was taken over is applied once, although the database is then deleted", async () => {
+test("an edit that was taken over is applied once, although the database is then deleted", async () => {
   const opened = vi.spyOn(indexedDB, "open");
   setNetwork(false);
   append(await browser.connect("ines"), "taken");
@@ -325,6 +324,20 @@ test("a running client answers a roll call, which needs no Web Locks, and a clos
 
   expect(whileRunning).toEqual(new Set(["shelf"]));
   expect(await BROWSER_LIVENESS.rollCall?.(["shelf"])).toEqual(new Set());
+});
+
+test("a running client hears of a takeover", async () => {
+  const takeover = { from: ["shelf", 1], name: undefined } as const;
+  const heard = vi.fn();
+  await BROWSER_LIVENESS.register("shelf", heard);
+
+  await new Promise((resolve) => {
+    heard.mockImplementation(resolve);
+    BROWSER_LIVENESS.announce?.([takeover]);
+  });
+  await BROWSER_LIVENESS.release?.("shelf");
+
+  expect(heard).toHaveBeenCalledWith(takeover);
 });
 
 test("whoever signs in and out of whichever tab, edits apply once, as their user's and in order", async () => {

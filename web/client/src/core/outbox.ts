@@ -92,6 +92,7 @@ export class Outbox implements Names {
       onFailure: () => void owner.olderEdits([]),
     });
     this.#owner = owner;
+    store.onNamedElsewhere?.((id, name) => this.#onNamedElsewhere(id, name));
     this.unanswered = new Signal(fleet.environment, () => [...this.#open.values()]);
   }
 
@@ -223,7 +224,13 @@ export class Outbox implements Names {
   }
 
   see(board: string, seq: number): void {
-    if (seq > this.seen(board)) this.#seen.set(board, seq);
+    if (seq >= this.seen(board)) this.#seen.set(board, seq);
+  }
+
+  /** An edit that no later client can resume is not worth a read of its whole board. */
+  unseenBoardsOf(edit: LocalEdit): string[] {
+    const isUnseen = (board: string) => !this.#seen.has(board) && !this.#owner.statusOf(board);
+    return edit.isKept || this.#keeper.hasStore() ? edit.boards.filter(isUnseen) : [];
   }
 
   /** Forgets a deleted board, since a new board with its name would start from `seq` 0. */
@@ -316,6 +323,14 @@ export class Outbox implements Names {
     for (const edit of [...this.#open.values()]) {
       this.#end(edit, seenApplied(edit) ?? { status: "unknown", reason, message });
     }
+  }
+
+  /** The watch reports an edit that was taken over under its taker's name for it. */
+  #onNamedElsewhere(id: number, name: Name): void {
+    const edit = this.#open.get(id);
+    if (!edit) return;
+    this.#named.set(keyOf(name), edit);
+    void edit.outcome.then(() => this.#named.delete(keyOf(name)));
   }
 
   #objection(): Outcome | undefined {

@@ -142,7 +142,8 @@ export class Pipeline implements Successors {
   #sendEarly(edit: LocalEdit, link: Link, follows: number): void {
     const early: LocalEdit["early"] = edit.naming.then((failure) => {
       const parts = this.#names.earlyPartsOf(edit);
-      if (failure || edit.early !== early || !edit.name || !parts || !this.#isUsable(link)) return;
+      const isOver = failure || edit.isDecided() || edit.early !== early;
+      if (isOver || !edit.name || !parts || !this.#isUsable(link)) return;
       const sent = { name: edit.name, parts, follows };
       return attempt(this.#fleet, this.#names, edit, sent, this.#fleet.retries());
     });

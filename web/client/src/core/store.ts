@@ -19,6 +19,9 @@ export interface Store {
    */
   write(put: readonly StoredEdit[], remove: readonly number[]): Promise<void>;
 
+  /** Calls the listener when a client that has taken over one of these edits gives it a name. */
+  onNamedElsewhere?(listener: (id: number, name: Name) => void): void;
+
   /** Leaves the edits to the next client, once the writes that are under way have ended. */
   close?(): void;
 }

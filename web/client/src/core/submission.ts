@@ -38,6 +38,9 @@ export interface Names {
   earlyPartsOf(edit: LocalEdit): readonly Part[] | undefined;
   /** Returns the `settled` value to send with a request under this name. */
   settledFor(edit: LocalEdit, name: Name): number | undefined;
+  /** Returns the edit's boards of which the client has no `seq`, and expects none from a live copy. */
+  unseenBoardsOf(edit: LocalEdit): string[];
+  see(board: string, seq: number): void;
   /** Whether the live copy of one of the edit's boards is stalled. */
   isStalled(edit: LocalEdit): boolean;
 }
@@ -138,12 +141,15 @@ export async function submit(
         deadline += environment.now() - since;
         continue;
       }
+      const unseen = names.unseenBoardsOf(edit);
+      if (unseen.length > 0) await Promise.all(unseen.map((it) => learnSeq(fleet, names, it)));
+      if (edit.stage !== "leading") break;
       const objection = displaced(edit);
       if (objection) return objection;
       name = names.rename(edit, at);
     }
     const failure = await edit.naming;
-    if (failure) return failure;
+    if (failure || edit.isDecided()) return failure;
 
     const early = edit.early && (await edit.early);
     edit.early = undefined;
@@ -234,6 +240,12 @@ export async function submit(
 async function isVoterDown(fleet: Fleet, edit: LocalEdit): Promise<boolean> {
   const voters = edit.boards.filter((board) => board !== edit.decider);
   return (await Promise.all(voters.map((board) => readOnce(fleet, board)))).some(isRetryable);
+}
+
+/** Without a `seq` from before an edit, history that is gone would leave its outcome in doubt. */
+async function learnSeq(fleet: Fleet, names: Names, board: string): Promise<void> {
+  const head = await readOnce(fleet, board);
+  if (!isRetryable(head)) names.see(board, head.status === "ok" ? head.seq : 0);
 }
 
 function readOnce(fleet: Fleet, board: string) {
