@@ -12,7 +12,8 @@ export type Place = readonly (string | number | null)[];
 
 /** What an operation does at one path. A move is a removal and an insertion. */
 export interface Change {
-  readonly kind: "insert" | "replace" | "remove";
+  /** An `update` gives an element another value, and leaves it the same element. */
+  readonly kind: "insert" | "replace" | "update" | "remove";
   readonly steps: readonly string[];
   /** Where the value comes from, if the operation does not hold it. */
   readonly source?: readonly string[];
@@ -41,6 +42,16 @@ export function changesOf(operation: unknown): Changes {
   const source = stepsOf(from);
   const arrival: Change = { kind: "insert", steps, source };
   return op === "copy" ? [arrival] : [arrival, { kind: "remove", steps: source }];
+}
+
+/** A patch that replaces several elements of one array may be reordering them. One alone cannot. */
+export function changesOfPatch(ops: readonly unknown[]): Changes[] {
+  const all = ops.map(changesOf);
+  const containerOf = ({ steps }: Change) => steps.slice(0, -1).join("/");
+  const counts = new Map<string, number>();
+  for (const key of all.flat().map(containerOf)) counts.set(key, (counts.get(key) ?? 0) + 1);
+  const isUpdate = (it: Change) => it.kind === "replace" && counts.get(containerOf(it)) === 1;
+  return all.map((changes) => changes.map((it) => (isUpdate(it) ? { ...it, kind: "update" } : it)));
 }
 
 /**
@@ -72,10 +83,11 @@ export function distinct(places: readonly Place[]): Place[] {
 function touches({ kind, steps }: Change, place: Place): boolean {
   const depth = steps.length - 1;
   if (place.length <= depth || !isAt(steps, place, depth)) return false;
+  if (kind === "update" && place.length === steps.length) return false;
   const name = steps[depth];
   const step = place[depth];
   if (name === undefined || names(name, step)) return true;
-  if (kind === "replace") return false;
+  if (kind === "replace" || kind === "update") return false;
   return typeof step === "number" ? Number(name) < step : mayBeIndex(step) && mayBeIndex(name);
 }
 

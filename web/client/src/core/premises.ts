@@ -35,6 +35,7 @@ export function restOnPending(
     if (earlier.changesOn(board).some(([last]) => last?.source))
       visited = distinct([...visited, ...before.map(atAnyIndex)]);
     places = before;
+    if (places.length === 0) break;
   }
   return places === chosen ? chosen : distinct(visited);
 }
@@ -62,7 +63,12 @@ export function excludeOtherMakers(edits: readonly LocalEdit[]): void {
 }
 
 function placesBeforeEdit(edit: LocalEdit, board: string, after: readonly Place[]) {
-  return edit.changesOn(board).reduceRight((places, it) => placesBefore(it, places), after);
+  // What happens inside the elements does not move them, and that is most of a large patch.
+  const depth = after.reduce((most, place) => Math.max(most, place.length), 0);
+  return edit.changesOn(board).reduceRight((places, changes) => {
+    const isInside = places === after && changes.every(({ steps }) => steps.length > depth);
+    return isInside ? places : placesBefore(changes, places);
+  }, after);
 }
 
 function atAnyIndex(place: Place): Place {

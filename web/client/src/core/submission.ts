@@ -3,23 +3,14 @@ import type { Fleet } from "./fleet.ts";
 import { searchHistory } from "./history-search.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
+import { expiryOf, isTimelyAtServer, isVoterDown, learnSeq, MAX_AHEAD_MILLIS } from "./probes.ts";
 import type { Retries } from "./retry.ts";
 import { MAX_EARLIER_NAMES, type Name } from "./store.ts";
 import { displaced } from "./unsendable.ts";
-import {
-  type Answer,
-  type Denial,
-  ended,
-  isRetryable,
-  type Ok,
-  type Snapshot,
-  type Verdict,
-} from "./wire.ts";
+import { type Answer, type Denial, ended, isRetryable, type Ok, type Verdict } from "./wire.ts";
 
 /** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
-/** How far ahead of a server's clock the API lets `at` be. */
-const MAX_AHEAD_MILLIS = 60_000;
 /** An edit stays `held` for as long as the board that decides the move in its way is down. */
 const OUTAGES = ["unreachable", "no_majority", "held"];
 
@@ -120,6 +111,7 @@ export async function submit(
   const search = (sent: Name, answer: Denial) =>
     searchHistory(fleet, names, edit, sent, answer, successors()?.clearSeqs);
   let name = edit.name;
+  let isAbsent = false;
   let mayOvertake = name === undefined;
 
   while (edit.stage === "leading") {
@@ -169,6 +161,13 @@ export async function submit(
     const { client, at } = name;
     const inDoubt = edit.doubts.size > 0;
     const mayBeApplied = inDoubt || name.earlier !== undefined;
+    // No server takes a resend under a user's former name, so none says that it has expired.
+    const isStranded =
+      inDoubt &&
+      answer.status === "invalid" &&
+      hasFormerName(client, names.client) &&
+      !hasPatience(answer);
+    const expiry = isStranded && (await expiryOf(fleet, decider, Math.max(at, edit.restampedAt)));
     if (answer.status === "rejected") {
       // A board that is down aborts a move, but so does one that is full, which may never end.
       const isHalfSpent = deadline - environment.now() < fleet.settings.patienceMs / 2;
@@ -207,7 +206,7 @@ export async function submit(
       if (!isExpired && !isAhead && !isRenamed) return ended("failed", answer);
       name = undefined;
       await retries.pause();
-    } else if (answer.reason === "expired") {
+    } else if (answer.reason === "expired" || expiry === "expired") {
       const outcome = await search(name, answer);
       if (outcome?.status === "failed" && edit.isKept) {
         // The edit expired in an outage, or while no client was running. Its old name can never be
@@ -218,10 +217,14 @@ export async function submit(
         return outcome;
       }
       await retries.pause();
-    } else if (hasFormerName(client, names.client) && !hasPatience(answer)) {
-      // It cannot be resent, so no server says that it has expired, and its absence proves nothing.
-      const outcome = await search(name, answer);
-      if (outcome) return outcome.status === "confirmed" ? outcome : ended("unknown", answer);
+    } else if (isStranded) {
+      // Until it has expired, its absence from the history proves nothing.
+      const outcome: Outcome | undefined =
+        isAbsent && expiry === "not yet" ? undefined : await search(name, answer);
+      if (outcome?.status === "confirmed") return outcome;
+      if (outcome && (outcome.status !== "failed" || expiry !== "not yet"))
+        return ended("unknown", answer);
+      isAbsent ||= outcome !== undefined;
       await retries.pause();
     } else {
       // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
@@ -235,27 +238,4 @@ export async function submit(
     }
   }
   return undefined;
-}
-
-async function isVoterDown(fleet: Fleet, edit: LocalEdit): Promise<boolean> {
-  const voters = edit.boards.filter((board) => board !== edit.decider);
-  return (await Promise.all(voters.map((board) => readOnce(fleet, board)))).some(isRetryable);
-}
-
-/** Without a `seq` from before an edit, history that is gone would leave its outcome in doubt. */
-async function learnSeq(fleet: Fleet, names: Names, board: string): Promise<void> {
-  const head = await readOnce(fleet, board);
-  if (!isRetryable(head)) names.see(board, head.status === "ok" ? head.seq : 0);
-}
-
-function readOnce(fleet: Fleet, board: string) {
-  return fleet.ask<Ok<Snapshot>>(board, { type: "read", board }, fleet.retries());
-}
-
-/** Whether the board's present server shows that this timestamp is not ahead of its clock. */
-async function isTimelyAtServer(fleet: Fleet, board: string, at: number, retries: Retries) {
-  const link = fleet.linkFor(board);
-  const pong = await fleet.ask<Ok<{ time: number }>>(board, { type: "ping" }, retries);
-  if (pong.status !== "ok" || fleet.linkFor(board) !== link) return false;
-  return at - pong.time <= MAX_AHEAD_MILLIS / 2;
 }
