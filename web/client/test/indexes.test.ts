@@ -60,6 +60,7 @@ describe("behind a rejected edit, a patch by index", () => {
   test.each([
     ["its column was moved", [...COLUMN_MOVED, remove("/cols/0/cards/2")]],
     ["its list was renamed", [add("/todo/0"), move("/todo", "/later"), remove("/later/2")]],
+    ["its element was replaced", [replace("/todo/0", "z"), remove("/todo/0")]],
     ["its list was filtered", [replace("/todo", ["b", "c"]), remove("/todo/0")]],
   ])("is rejected if %s", async (_, ops) => {
     expect(await resultBehind(ops)).toBe("changed");
@@ -69,7 +70,7 @@ describe("behind a rejected edit, a patch by index", () => {
     ["in another column", [...COLUMN_MOVED, remove("/cols/1/cards/1")]],
     ["before the insertion", [add("/todo/2"), remove("/todo/1")]],
     ["around the change", [add("/cols/1/title"), remove("/cols/1")]],
-    ["to an element that was only given a value", [replace("/todo/0", "z"), remove("/todo/0")]],
+    ["if both give one element a value", [replace("/todo/0", "z"), replace("/todo/0", "zz")]],
     ["at the front", [add("/todo/0"), add("/todo/0")]],
     ["to a member whose name is a number", [add("/byId/3"), remove("/byId/7")]],
   ])("is applied %s", async (_, ops) => {

@@ -12,7 +12,7 @@ export type Place = readonly (string | number | null)[];
 
 /** What an operation does at one path. A move is a removal and an insertion. */
 export interface Change {
-  /** An `update` gives an element another value, and leaves it the same element. */
+  /** An `update` is a `replace` that cannot be part of a reordering. */
   readonly kind: "insert" | "replace" | "update" | "remove";
   readonly steps: readonly string[];
   /** Where the value comes from, if the operation does not hold it. */
@@ -83,7 +83,6 @@ export function distinct(places: readonly Place[]): Place[] {
 function touches({ kind, steps }: Change, place: Place): boolean {
   const depth = steps.length - 1;
   if (place.length <= depth || !isAt(steps, place, depth)) return false;
-  if (kind === "update" && place.length === steps.length) return false;
   const name = steps[depth];
   const step = place[depth];
   if (name === undefined || names(name, step)) return true;

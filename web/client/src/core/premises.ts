@@ -20,11 +20,12 @@ export function restOnPending(
   pending: readonly PendingPart<unknown>[],
 ): readonly Place[] {
   const implied = new Set<number>();
+  const rewrites = onlyRewrites(edit, board);
   let places = chosen;
   let visited = chosen.map(atAnyIndex);
   for (const part of pending.toReversed()) {
     const earlier = part.edit as LocalEdit;
-    const before = placesBeforeEdit(earlier, board, places);
+    const before = placesBeforeEdit(earlier, board, places, rewrites);
     if (before === places) continue;
     if (part.conflict) {
       edit.exclude(earlier);
@@ -44,9 +45,11 @@ export function restOnPending(
 export function excludeStrangers(edit: LocalEdit, strangers: readonly LocalEdit[]): void {
   if (edit.name || edit.isDecided()) return;
   for (const [board, { seq, places }] of edit.screens) {
+    const rewrites = onlyRewrites(edit, board);
     for (const stranger of strangers) {
       const wasShown = (stranger.seqs.get(board) ?? Number.POSITIVE_INFINITY) <= seq;
-      if (!wasShown && placesBeforeEdit(stranger, board, places) !== places) edit.exclude(stranger);
+      if (!wasShown && placesBeforeEdit(stranger, board, places, rewrites) !== places)
+        edit.exclude(stranger);
     }
   }
 }
@@ -62,11 +65,28 @@ export function excludeOtherMakers(edits: readonly LocalEdit[]): void {
   }
 }
 
-function placesBeforeEdit(edit: LocalEdit, board: string, after: readonly Place[]) {
+/** Such an edit, like a keystroke, need not wait for earlier updates of the same element. */
+function onlyRewrites(edit: LocalEdit, board: string): boolean {
+  return edit
+    .changesOn(board)
+    .flat()
+    .every(({ kind }) => kind === "update");
+}
+
+function placesBeforeEdit(
+  edit: LocalEdit,
+  board: string,
+  after: readonly Place[],
+  rewrites: boolean,
+) {
   // What happens inside the elements does not move them, and that is most of a large patch.
   const depth = after.reduce((most, place) => Math.max(most, place.length), 0);
   return edit.changesOn(board).reduceRight((places, changes) => {
-    const isInside = places === after && changes.every(({ steps }) => steps.length > depth);
+    const isInside =
+      places === after &&
+      changes.every(({ kind, steps }) =>
+        rewrites && kind === "update" ? steps.length >= depth : steps.length > depth,
+      );
     return isInside ? places : placesBefore(changes, places);
   }, after);
 }
