@@ -674,6 +674,13 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [Undo took back an earlier edit than the last](bug-page-undo-passed-over-steps.md)
 - [Interrupted snapshots from many donors could fill the heap](bug-partial-snapshots-fill-the-heap.md)
 - [A patch changed another element after the edit before it was rejected](bug-patch-builds-on-a-rejected-edit.md)
+- [A reload showed a balancer's error instead of the kept page](bug-page-shows-a-balancers-error.md)
+- [The page restored only the first rejected text of a call](bug-page-restores-one-rejected-text.md)
+- [The Java client took a failed HTTP request for a sign of life](bug-java-client-hears-its-own-failure.md)
+- [The Java client confirmed an edit under another number than its event had](bug-java-confirms-another-number.md)
+- [A tab did not know that its edits were taken over](bug-tab-misses-a-takeover.md)
+- [A stored move was given up during an outage](bug-stored-move-given-up-in-an-outage.md)
+- [A busy tab passed a closed tab's edit](bug-busy-tab-passes-a-closed-tabs-edit.md)
 - [A patch with `"from": null` made the client diverge](bug-patch-with-an-unused-from.md)
 - [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
 - [A pending move had a crowd of new watchers closed](bug-pending-move-closes-a-crowd.md)
