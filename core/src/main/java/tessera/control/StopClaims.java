@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -78,12 +79,17 @@ final class StopClaims {
       this.findings = findings;
       this.command = command;
       this.members = directory.roster().servers().stream().sorted().toList();
-      this.processes =
+      Stream<Member> registered =
           servers.stream()
               .map(directory::position)
               .filter(Objects::nonNull)
-              .map(position -> position.server().member())
-              .toList();
+              .map(position -> position.server().member());
+      // A process that has just started answers before it has registered.
+      Stream<Member> surveyed =
+          findings.vitals().stream()
+              .filter(vitals -> servers.contains(vitals.server()))
+              .map(vitals -> new Member(vitals.server(), vitals.incarnationOf(0)));
+      this.processes = Stream.concat(registered, surveyed).distinct().toList();
       this.unasked = new ArrayDeque<>(members);
       unasked.removeAll(FleetSurvey.silentAmong(members, findings));
     }

@@ -68,6 +68,19 @@ final class MaintenanceTest extends FleetScenario {
   }
 
   @Test
+  void aClaimCoversAProcessThatHasNotRegisteredYet() {
+    begin(6, 6);
+    fleet.createBoard("north", D, E, F);
+    fleet.restart(D);
+
+    boolean mayStopD = boardsThatNeed(D).isEmpty();
+    fleet.runFor(Duration.ofSeconds(2));
+    boolean mayStopE = boardsThatNeed(E).isEmpty();
+
+    assertThat(mayStopD && mayStopE).as("both may stop").isFalse();
+  }
+
+  @Test
   void ofCallersWhoAskDifferentServersAtOnceExactlyOneMayGoAhead() {
     begin(7, 6);
     fleet.createBoard("north", D, E, F);
