@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.HistoryGaps;
 import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -279,11 +280,8 @@ public final class KeptCopies {
               readHistory(kept, request, answer);
             }
           });
-    } else if (request.after() < kept.historyAfter(summary)) {
-      answer.accept(
-          new Answer.Invalid(
-              Answer.Invalid.Reason.GONE,
-              "the history of " + kept.name + " begins after seq " + kept.historyAfter(summary)));
+    } else if (summary.jumps().skipGapsAfter(request.after()) < kept.historyAfter(summary)) {
+      answer.accept(HistoryGaps.ofCopy(kept.name, kept.historyAfter(summary)));
     } else if (summary.hasCheckpointedEditsAfter(request.after())) {
       kept.history.read(
           kept.name,

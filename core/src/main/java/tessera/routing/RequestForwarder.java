@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.HistoryGaps;
 import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -345,7 +346,7 @@ final class RequestForwarder {
         if (invalid.isGoneHere()) {
           // Another member may still have the history, since each keeps what its disk allows.
           goneAnswers++;
-          failure = answer;
+          failure = HistoryGaps.shorterOf(answer, failure);
           run();
         } else {
           fail(answer);

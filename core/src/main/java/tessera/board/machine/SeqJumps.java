@@ -20,7 +20,7 @@ public final class SeqJumps {
   /** Oldest first. Nearly all boards share the empty list, which is thus in the CPU cache. */
   private List<Jump> jumps = List.of();
 
-  /** Forgets the gaps of a history that a restore has not uploaded to its end. */
+  /** Forgets the gaps of an uploaded history that cannot be that of its board. */
   public void clear() {
     jumps = List.of();
   }
