@@ -401,6 +401,11 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A replaced history entry showed while its successor was unreadable](bug-a-replaced-entry-shows.md)
 - [A server that returned empty after it was replaced was ready too early](bug-a-replaced-server-is-ready-early.md)
 - [A restart renewed each subject's ration of audit records](bug-a-restart-renews-the-ration.md)
+- [A backup destroyed the file that had the last copy](bug-backup-destroys-the-last-copy.md)
+- [An abandoned upload of history was served under wrong seqs](bug-abandoned-upload-under-wrong-seqs.md)
+- [Before finalizing, every deletion left kept copies](bug-deferred-seal-leaves-kept-copies.md)
+- [`ok-to-stop` did not claim a process that had just started](bug-stop-claim-misses-a-new-process.md)
+- [Two commands changed the numbers in users' JSON](bug-commands-round-numbers.md)
 - [A restored cluster had no history](bug-a-restore-has-no-history.md)
 - [A resumed watch got a snapshot although the history had its edits](bug-a-resumed-watch-skips-edits.md)
 - [A peer's snapshot erased edits that no peer had](bug-a-snapshot-erases-history.md)
