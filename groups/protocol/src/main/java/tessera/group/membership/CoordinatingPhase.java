@@ -56,6 +56,9 @@ final class CoordinatingPhase implements MembershipPhase {
   private final Roster roster;
   private final @Nullable Roster wanted;
 
+  /** The unfinished swap that this replica's log ended in when it made the proposal. */
+  private final @Nullable Roster swap;
+
   private final GroupPeers peers;
   private final HardState hardState;
   private final Log log;
@@ -87,6 +90,7 @@ final class CoordinatingPhase implements MembershipPhase {
     this.hardState = components.hardState();
     this.log = resources.log();
     this.groupLog = components.groupLog();
+    this.swap = groupLog.logged().view().configuration().given(roster).swap();
     this.transferReceiver = components.transferReceiver();
     this.progress = components.progress();
     this.trigger = components.trigger();
@@ -164,7 +168,7 @@ final class CoordinatingPhase implements MembershipPhase {
       invited.keySet().removeIf(peer -> !isStillInvited(peer));
       List<GroupPeer> remaining = List.copyOf(invited.keySet());
       if (!remaining.contains(peers.self())
-          || !reports.mayBecomeQuorum(remaining)
+          || !reports.mayBecomeQuorum(roster, remaining)
           || trigger.isPast(proposedNanos + GIVE_UP_NANOS)) {
         return next.seek();
       }
@@ -228,14 +232,33 @@ final class CoordinatingPhase implements MembershipPhase {
     if (!reports.isRechecking()) {
       beginRecheck();
     }
-    return reports.cut();
+    boolean awaitsQuorumOfSwap =
+        swap != null
+            && !mayCarryOn(swap)
+            && reports.mayBecomeQuorum(swap, List.copyOf(invited.keySet()));
+    return awaitsQuorumOfSwap ? Optional.empty() : reports.cut();
   }
 
-  /** Before the view names a new log, a quorum logs that it may. */
+  /**
+   * A swap may have been installed, and its newcomer may then hold safe entries that no reporter of
+   * the former roster has. A coordinator that first finds a swap in the cut must propose again.
+   */
+  private boolean mayCarryOn(Roster unfinished) {
+    return !unfinished.isSwapOf(roster)
+        || (unfinished.equals(swap) && reports.ruleMetByRechecked(unfinished).isPresent());
+  }
+
+  /**
+   * Before the view names a new log, a quorum logs that it may. The quorum of a swap also logs the
+   * admissions that rival proposals have made under the former roster alone.
+   */
   private void beginRecheck() {
     List<Member> members =
         invited.keySet().stream().filter(this::mayBeNamed).map(invited::get).toList();
-    Admissions carriedOut = proposed.carriedOutBy(members, number);
+    Admissions carriedOut =
+        proposed
+            .carriedOutBy(members, number)
+            .merge(swap != null ? hardState.admissions() : Admissions.NONE);
     int round = reports.beginRecheck(carriedOut);
     if (carriedOut.equals(Admissions.NONE)) {
       reports.onStillWedged(peers.self(), round);
@@ -297,10 +320,10 @@ final class CoordinatingPhase implements MembershipPhase {
                   !(atCut.areMajorityOfBoth(reliable) && atCut.hasNewcomerAmong(present))
                       && unchanged.areMajorityOfBoth(reliable))
           .flatMap(before -> viewOf(unchanged, present, before))
-          .or(() -> viewOf(atCut, present, end));
+          .or(() -> viewOf(atCut, present, end).filter(unused -> mayCarryOn(atCut.latest())));
     }
     return Optional.ofNullable(roster.isDecreed() ? roster.ratified() : wanted)
-        .map(next -> new Configuration(roster, next))
+        .map(next -> new Configuration(roster, next.proposedIn(number, roster)))
         .filter(changing -> changing.hasNewcomerAmong(present))
         .flatMap(changing -> viewOf(changing, present, end))
         .or(() -> viewOf(atCut, present, end));

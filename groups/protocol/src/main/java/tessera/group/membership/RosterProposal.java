@@ -39,8 +39,12 @@ final class RosterProposal {
     before = isCarriedOn ? cutWithoutIt().orElse(null) : start.previous();
     lastView = start.viewNumber();
     if (!isCarriedOn) {
-      isRepeated = start.view().roster().equals(roster);
-      roster = start.view().roster();
+      Roster next = start.view().roster();
+      isRepeated =
+          roster != null
+              && next.epoch() == roster.epoch()
+              && next.servers().equals(roster.servers());
+      roster = next;
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -15,7 +14,7 @@ import tessera.group.api.View;
 
 /**
  * Checks promise 5 on the replicas: views contain a majority of the roster, view numbers increase,
- * and the rosters form one chain that changes by one server at a time.
+ * and the rosters form one chain, in which each adds at most one server and removes at most one.
  */
 final class MajorityViews implements Observer {
   private static final String PROMISE = "promise 5, only a majority of the roster makes a view";
@@ -112,7 +111,7 @@ final class MajorityViews implements Observer {
     require(
         roster.epoch() == 0
             || roster.isDecreed()
-            || (former != null && countDiffering(former, roster) <= 1),
+            || (former != null && isOneChange(former, roster)),
         PROMISE,
         "%s has %s after %s",
         copy,
@@ -120,10 +119,10 @@ final class MajorityViews implements Observer {
         former);
   }
 
-  private static long countDiffering(Roster one, Roster other) {
-    return Stream.concat(one.servers().stream(), other.servers().stream())
-        .filter(each -> one.contains(each) != other.contains(each))
-        .count();
+  private static boolean isOneChange(Roster former, Roster next) {
+    long added = next.servers().stream().filter(each -> !former.contains(each)).count();
+    long removed = former.servers().stream().filter(each -> !next.contains(each)).count();
+    return next.swappedIn() > 0 ? added == 1 && removed == 1 : added + removed <= 1;
   }
 
   static boolean isMajority(Set<ServerId> servers, Roster roster) {

@@ -25,19 +25,25 @@ final class HalfInstalledRosterFault {
   private final FaultContext context;
   private final RandomChoices random;
   private final SimulatedBoard board;
+  private final SimulatedServer leaver;
   private final Map<ServerId, SimulatedFolder.Image> before = new HashMap<>();
 
-  private HalfInstalledRosterFault(FaultContext context, SimulatedBoard board) {
+  private HalfInstalledRosterFault(FaultContext context, SimulatedServer leaver) {
+    this.leaver = leaver;
     this.context = context;
     this.random = context.random;
-    this.board = board;
+    this.board = context.boardOf(leaver);
   }
 
   static void inject(FaultContext context, SimulatedServer victim) {
-    var schism = new HalfInstalledRosterFault(context, context.boardOf(victim));
+    var schism = new HalfInstalledRosterFault(context, victim);
     context.runExclusively(DURATION_NANOS);
     context.fleet.servers().forEach(server -> schism.before.put(server.id(), server.image()));
-    OperatorActions.resize(context, schism.board);
+    if (context.random.oneIn(3) && !context.isFounding()) {
+      swapOut(context, victim);
+    } else {
+      OperatorActions.resize(context, schism.board);
+    }
     if (context.random.oneIn(3)) {
       context.upon(TriggerPoint.ROSTER_PROPOSED, schism::installUnheard);
     } else {
@@ -45,6 +51,13 @@ final class HalfInstalledRosterFault {
           context.random.oneIn(3) ? TriggerPoint.ROSTER_INSTALLED : TriggerPoint.ROSTER_PROPOSED,
           schism::split);
     }
+  }
+
+  /** A dead server is replaced, and returns just too late to prevent that. */
+  private static void swapOut(FaultContext context, SimulatedServer victim) {
+    victim.crash();
+    OperatorActions.drain(context, victim);
+    context.later(DURATION_NANOS - 100 * MILLIS, victim::start);
   }
 
   /**
@@ -62,6 +75,7 @@ final class HalfInstalledRosterFault {
         installer -> {
           context.network().heal();
           context.network().partition(List.of(installer));
+          leaver.start();
           awaitProposal();
         });
   }
@@ -122,6 +136,7 @@ final class HalfInstalledRosterFault {
       victim.crash();
     }
     victim.start();
+    leaver.start();
     context.network().heal();
     context
         .network()
