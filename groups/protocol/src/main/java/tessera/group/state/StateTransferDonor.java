@@ -181,7 +181,6 @@ public final class StateTransferDonor {
     private void onEntries(List<LogEntry> entries, long from, long through, long delivered) {
       boolean more = from + entries.size() <= through;
       if (entries.isEmpty() && more) {
-        checkpointer.onUnreadable(from);
         prepareSnapshot();
       } else {
         send(new StateTransferMessage.Tail(id(), entries, delivered, more));
