@@ -12,10 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
-import tessera.sim.check.Violation;
 import tessera.sim.swarm.SeedRun;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
@@ -70,9 +68,6 @@ class VouchTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a vouch excuses only admissions whose numbers a peer has promised",
-      withExceptions = Violation.class)
   void itDoesSoEvenIfOnlyThatProcessHeardTheProposal() {
     begin(THREE);
     confirmVia(D);
@@ -87,12 +82,9 @@ class VouchTest extends GroupScenario {
 
     fleet.ask(vouch, A);
     fleet.runFor(AGES);
-    Answer first = answerTo(attemptVia(F));
-    fleet.ask(vouch, A);
-    fleet.runFor(AGES);
 
     assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
-    Violation.require(first instanceof Answer.Confirmed, "one vouch is enough", "%s", first);
+    recover();
   }
 
   @Test
