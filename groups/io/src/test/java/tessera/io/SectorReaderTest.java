@@ -1,5 +1,8 @@
 package tessera.io;
 
+import tessera.testing.BrokenPromise;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.runtime.Disk.SECTOR_BYTES;
@@ -88,6 +91,18 @@ final class SectorReaderTest {
 
     assertThatThrownBy(() -> readerOf(closed).read(0, 10))
         .isInstanceOf(ClosedChannelException.class);
+  }
+
+  @Test
+@ExpectedToFail(value = "without direct reads it looks like an outage of the device", withExceptions = BrokenPromise.class)
+void aLargeBadAreaIsGivenUpWithoutDirectReadsToo() {
+device.hasDirectReads = false;
+device.fail(BAD, BAD + (2L << 20));
+
+Throwable failure = catchThrowable(() -> reader.read(0, SIZE));
+
+BrokenPromise.require(!(failure instanceof UnreadableFileException), "a damaged log is opened", String.valueOf(failure));
+assertThat(reader.badSectors()).hasSize((2 << 20) / SECTOR_BYTES);
   }
 
   private static SectorReader readerOf(SectorReader.Source file) {

@@ -1,5 +1,7 @@
 package tessera.server.gateway;
 
+import tessera.testing.BrokenPromise;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -297,6 +299,21 @@ final class GatewayMemoryTest {
     assertThat(excess.isOpen()).isFalse();
     last.finish();
     assertThat(resources.connections).hasValue(limit - 1);
+  }
+
+  @Test
+@ExpectedToFail(value = "a probe looks like any other connection until it is read", withExceptions = BrokenPromise.class)
+void aProbeIsAnsweredDuringAFloodOfConnections() {
+resources.connections.set((int) resources.maxConnections());
+for (int i = 0; i < ConnectionLimiter.SPARE_CONNECTIONS; i++) {
+assertThat(gateway.accept()).isPresent();
+}
+
+var probe = gateway.accept().map(client -> client.request("GET /healthz", "", ""));
+gateway.turn();
+
+String heard = probe.map(client -> client.heard.toString()).orElse("it was closed");
+BrokenPromise.require(heard.startsWith("HTTP/1.1 200"), "a live server says so", heard);
   }
 
   private void awaitTimeout(Client client) throws Exception {

@@ -1,5 +1,8 @@
 package tessera.backup;
 
+import tessera.sim.check.Violation;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static tessera.sim.fleet.SimulatedFleet.F;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -114,6 +117,20 @@ class RestoreOntoSmallHeapsTest {
     setHeap(PAST.bytes() / 4, fleet.serverIds().subList(3, 6));
 
     restore(32);
+  }
+
+  @Test
+@ExpectedToFail(value = "placement spreads over zones before it looks at heaps", withExceptions = Violation.class)
+void aClusterThatFitsInTwoZonesIsRestoredBesideAZoneOfSmallHeaps() {
+fleet = found(6);
+setHeap(PAST.bytes() / 8, List.of(C, F));
+
+try {
+restore(32);
+} catch (BackupException e) {
+assertThat(e).hasMessageContaining("raise its heap");
+throw new Violation("a backup that fits is restored", e.toString());
+}
   }
 
   private void restore(int width) {

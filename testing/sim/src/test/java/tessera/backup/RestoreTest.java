@@ -1,5 +1,7 @@
 package tessera.backup;
 
+import tessera.sim.check.Violation;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -213,6 +215,23 @@ class RestoreTest {
 
     assertRestored(KEEP_SEQS);
     fleet.runUntil(() -> fleet.servers().stream().allMatch(it -> it.isReady()));
+  }
+
+  @Test
+@ExpectedToFail(value = "a restore takes its first seq from the clock alone", withExceptions = Violation.class)
+void aSecondRestoreUnderClocksThatAreBehindUsesNoSeqAgain() {
+long firstMillis = fleet.server(A).wallMillis();
+restore(seqOfNow());
+var first = (Answer.Confirmed) ask(newEdit(1));
+fleet = found(3);
+fleet.runFor(Duration.ofMinutes(1));
+long errorMillis = firstMillis - fleet.server(A).wallMillis();
+fleet.servers().forEach(server -> server.setClock(errorMillis));
+
+restore(seqOfNow());
+
+var second = (Answer.Confirmed) ask(newEdit(2));
+Violation.require(!second.seqs().equals(first.seqs()), "a seq means one edit", "%s", second);
   }
 
   /** A command that is killed as it sends its last request. */

@@ -1,5 +1,8 @@
 package tessera.control;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Request;
+import java.util.OptionalLong;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -46,5 +49,26 @@ final class MinorityLookupTest extends FleetScenario {
         "a server that is cut off refuses promptly",
         "it took %s",
         Duration.ofNanos(longestNanos));
+  }
+
+  @Test
+@ExpectedToFail(value = "the first keeper's answer is awaited for the whole timeout", withExceptions = Violation.class)
+void aSlowKeeperDoesNotDelayTheRefusal() {
+begin(1, 14, 7);
+fleet.runFor(CALM);
+List<ServerId> others = fleet.serverIds().subList(3, 14);
+for (ServerId from : fleet.serverIds()) {
+fleet.serverIds().forEach(to -> fleet.network().delay(from, to, ofMillis(100).toNanos()));
+}
+fleet.runFor(CALM);
+SimulatedClient planner = fleet.planner("omar").withTimeout(ofSeconds(5)).withAttempts(1);
+var read = new Request.Read("unknown", OptionalLong.empty());
+
+fleet.crash(A, B);
+List<Submission> sent = others.stream().map(it -> planner.send(read, it)).toList();
+fleet.runFor(ofSeconds(1));
+
+long open = sent.stream().filter(it -> !it.isAnswered()).count();
+Violation.require(open == 0, "a server that is cut off refuses promptly", "%d wait", open);
   }
 }

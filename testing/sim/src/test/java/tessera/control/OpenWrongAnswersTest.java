@@ -1,5 +1,8 @@
 package tessera.control;
 
+import java.util.ArrayList;
+import java.time.Duration;
+import tessera.sim.fleet.Ops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.check.Violation.require;
@@ -60,6 +63,23 @@ final class OpenWrongAnswersTest extends NorthScenario {
         !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
   }
 
+  @Test
+@ExpectedToFail(value = "a copy without a time looks new once its outcome is forgotten", withExceptions = Violation.class)
+void anEditWithoutATimeIsAppliedOnceHoweverLateItIsResent() {
+beginWithNorthOn(3, A, B, C);
+Request.Edit edit = edit(1, AURORA + "," + Ops.cancel("aurora"), "north");
+Answer first = askWithoutATime(edit);
+assertConfirmed(first);
+for (int minute = 0; minute < 13; minute++) {
+fleet.runFor(Duration.ofMinutes(1));
+confirmAddition("later" + minute, A);
+}
+
+Answer late = askWithoutATime(edit);
+
+require(late.equals(first) || late instanceof Answer.Invalid, "an edit is applied once", "%s", late);
+  }
+
   private Request.Edit edit(long n, String op, String... boards) {
     byte[] ops = ("[" + op + "]").getBytes(UTF_8);
     var parts = Stream.of(boards).map(board -> new Request.Part(board, ops)).toList();
@@ -69,4 +89,11 @@ final class OpenWrongAnswersTest extends NorthScenario {
   private static void assertConfirmed(Answer answer) {
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
   }
+
+private Answer askWithoutATime(Request.Edit edit) {
+var answers = new ArrayList<Answer>();
+fleet.server(A).connect(() -> {}).orElseThrow().submitUnstamped(edit, CALM.toNanos(), answers::add);
+fleet.runUntil(() -> !answers.isEmpty());
+return answers.get(0);
+}
 }

@@ -1,5 +1,7 @@
 package tessera.node;
 
+import tessera.sim.check.Violation;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -67,6 +69,24 @@ final class NamesakeTest {
         .filteredOn(machine -> machine.lastWords.isEmpty())
         .singleElement()
         .satisfies(one -> assertThat(one.read("north")).isInstanceOf(Answer.Found.class));
+  }
+
+  @Test
+@ExpectedToFail(value = "a process at the same address counts as its successor", withExceptions = Violation.class)
+void aPausedServerGoesOnOnceANamesakeAtItsAddressIsGone() {
+machines.startEmpty(SEEDS, 1, 2, 3, 4);
+machines.get(1).init();
+machines.awaitReady(4);
+Machines.Machine first = machines.get(4);
+machines.startEmpty(SEEDS, 4);
+machines.awaitReady(4);
+machines.get(4).kill();
+machines.runSeconds(30);
+
+machines.resume(first);
+machines.runSeconds(30);
+
+Violation.require(first.lastWords.isEmpty(), "a pause costs only time", "%s", first.lastWords);
   }
 
   private long sessionsOf(int number) {

@@ -1,5 +1,10 @@
 package tessera.node;
 
+import java.util.Collections;
+import tessera.log.Ledger;
+import tessera.log.Log;
+import tessera.board.HeapTooSmallException;
+import tessera.api.ServerHeap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -449,6 +454,27 @@ class SmallHeapTest {
     fleet.runFor(Duration.ofMinutes(6));
 
     Violation.require(!waitsAt(north, C), "a replica that fits goes on", "%s still waits", C);
+  }
+
+  @Test
+@ExpectedToFail(value = "a checkpoint is read whole, so the server refuses to start", withExceptions = Violation.class)
+void aServerStartsAlthoughOneLogTakesOverAFifthOfItsHeap() {
+fleet = SimulatedFleet.unchecked(1, FleetLayout.of(3));
+fleet.foundCluster();
+SimulatedBoard north = fleet.createBoard("north", A, B, C);
+Ledger log = fleet.server(C).node(0).stack().log().ledger(Log.Namespace.GROUP, north.group().orElseThrow().number());
+for (int i = 0; log.contentBytes() <= ServerHeap.PROCESS_BYTES / 5; i += 50) {
+confirmAtOnce(north, i < 4_000 ? bookings(i, i + 50) : Collections.nCopies(50, Ops.annotate("c0", 4_000)).toArray(String[]::new));
+}
+fleet.runFor(Duration.ofSeconds(2));
+fleet.crash(C);
+fleet.server(C).setHeap(HEAP_BYTES);
+
+try {
+fleet.restart(C);
+} catch (HeapTooSmallException e) {
+throw new Violation("one board does not stop a server", e.toString());
+}
   }
 
   private void confirmAtOnce(SimulatedBoard board, String[] ops) {
