@@ -1,12 +1,12 @@
 package tessera.client;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -605,46 +605,52 @@ final class EditQueueTest {
   }
 
   @Test
-@ExpectedToFail(value = "the search trusts the edit's time to within five minutes", withExceptions = AssertionError.class)
-void anExpiredEditIsNotCalledFailedIfItsClockWasTenMinutesFast() {
-world.clockErrorMillis = 600_000;
-var outcome = expireAnEditSentAfterSeqFive();
+  @ExpectedToFail(
+      value = "the search trusts the edit's time to within five minutes",
+      withExceptions = AssertionError.class)
+  void anExpiredEditIsNotCalledFailedIfItsClockWasTenMinutesFast() {
+    world.clockErrorMillis = 600_000;
+    var outcome = expireAnEditSentAfterSeqFive();
 
-// The edit has seq 6, which is no longer kept.
-world.next().fail("invalid", "gone");
-world.next().answer("'retainDays':7,'oldestSeq':7");
-long later = ScriptedEnvironment.SERVER_EPOCH_MILLIS + world.millis;
-world.next().answer("'events':[{'seq':7,'client':'x','n':1,'time':" + later + "}]");
+    // The edit has seq 6, which is no longer kept.
+    world.next().fail("invalid", "gone");
+    world.next().answer("'retainDays':7,'oldestSeq':7");
+    long later = ScriptedEnvironment.SERVER_EPOCH_MILLIS + world.millis;
+    world.next().answer("'events':[{'seq':7,'client':'x','n':1,'time':" + later + "}]");
 
-assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test
-@ExpectedToFail(value = "a confirmation does not say which try was applied", withExceptions = AssertionError.class)
-void aRetryThatItsEarlierTryConfirmsHasThatNumberWithoutTheHistory() {
-var outcome = session.edit(EAST);
-world.next().fail("unknown", "");
-world.next().fail("rejected", "held");
+  @ExpectedToFail(
+      value = "a confirmation does not say which try was applied",
+      withExceptions = AssertionError.class)
+  void aRetryThatItsEarlierTryConfirmsHasThatNumberWithoutTheHistory() {
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "");
+    world.next().fail("rejected", "held");
 
-world.next().confirm("east", 4);
-world.next().fail("invalid", "gone");
+    world.next().confirm("east", 4);
+    world.next().fail("invalid", "gone");
 
-assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 4L)));
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 4L)));
   }
 
   @Test
-@ExpectedToFail(value = "each request makes one attempt, and only 32 are open at a time", withExceptions = AssertionError.class)
-void requestsForThousandsOfBoardsThatAreDownEndWithThePatience() {
-var pages = IntStream.range(0, 2_000).mapToObj(i -> session.history("b" + i, 0, 1)).toList();
+  @ExpectedToFail(
+      value = "each request makes one attempt, and only 32 are open at a time",
+      withExceptions = AssertionError.class)
+  void requestsForThousandsOfBoardsThatAreDownEndWithThePatience() {
+    var pages = IntStream.range(0, 2_000).mapToObj(i -> session.history("b" + i, 0, 1)).toList();
 
-while (world.millis < ScriptedEnvironment.PATIENCE.toMillis() + 10_000) {
-world.pass(1_000);
-for (int open = world.requests.size(); open > 0; open--) {
-world.next().fail("refused", "no_majority");
-}
-}
+    while (world.millis < ScriptedEnvironment.PATIENCE.toMillis() + 10_000) {
+      world.pass(1_000);
+      for (int open = world.requests.size(); open > 0; open--) {
+        world.next().fail("refused", "no_majority");
+      }
+    }
 
-assertThat(pages.stream().filter(page -> !page.isDone()).count()).as("open requests").isZero();
+    assertThat(pages.stream().filter(page -> !page.isDone()).count()).as("open requests").isZero();
   }
 
   /** The board is then read at seq 7, and the next request is for its history. */

@@ -13,7 +13,7 @@ final class FailingDevice {
   /** Whether the reads that succeed are only served by the page cache. */
   volatile boolean isDown;
 
-volatile boolean hasDirectReads = true;
+  volatile boolean hasDirectReads = true;
 
   void failAll() {
     fail(0, Long.MAX_VALUE);
@@ -57,7 +57,8 @@ volatile boolean hasDirectReads = true;
       }
 
       @Override
-      public boolean canReadPastCache(Path path) { return hasDirectReads;
+      public boolean canReadPastCache(Path path) {
+        return hasDirectReads;
       }
 
       @Override

@@ -1,7 +1,5 @@
 package tessera.backup;
 
-import tessera.sim.check.Violation;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
@@ -34,6 +33,7 @@ import tessera.api.RestoreImage;
 import tessera.base.ServerId;
 import tessera.sim.check.Call;
 import tessera.sim.check.Observer;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -218,20 +218,22 @@ class RestoreTest {
   }
 
   @Test
-@ExpectedToFail(value = "a restore takes its first seq from the clock alone", withExceptions = Violation.class)
-void aSecondRestoreUnderClocksThatAreBehindUsesNoSeqAgain() {
-long firstMillis = fleet.server(A).wallMillis();
-restore(seqOfNow());
-var first = (Answer.Confirmed) ask(newEdit(1));
-fleet = found(3);
-fleet.runFor(Duration.ofMinutes(1));
-long errorMillis = firstMillis - fleet.server(A).wallMillis();
-fleet.servers().forEach(server -> server.setClock(errorMillis));
+  @ExpectedToFail(
+      value = "a restore takes its first seq from the clock alone",
+      withExceptions = Violation.class)
+  void aSecondRestoreUnderClocksThatAreBehindUsesNoSeqAgain() {
+    long firstMillis = fleet.server(A).wallMillis();
+    restore(seqOfNow());
+    var first = (Answer.Confirmed) ask(newEdit(1));
+    fleet = found(3);
+    fleet.runFor(Duration.ofMinutes(1));
+    long errorMillis = firstMillis - fleet.server(A).wallMillis();
+    fleet.servers().forEach(server -> server.setClock(errorMillis));
 
-restore(seqOfNow());
+    restore(seqOfNow());
 
-var second = (Answer.Confirmed) ask(newEdit(2));
-Violation.require(!second.seqs().equals(first.seqs()), "a seq means one edit", "%s", second);
+    var second = (Answer.Confirmed) ask(newEdit(2));
+    Violation.require(!second.seqs().equals(first.seqs()), "a seq means one edit", "%s", second);
   }
 
   /** A command that is killed as it sends its last request. */

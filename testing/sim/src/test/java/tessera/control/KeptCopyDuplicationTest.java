@@ -1,6 +1,5 @@
 package tessera.control;
 
-import tessera.api.BackupRequest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.RecoveredName;
 import tessera.api.Report;
@@ -217,32 +217,36 @@ final class KeptCopyDuplicationTest extends TwoDirectoriesScenario {
   }
 
   @Test
-@ExpectedToFail(value = "the directory hears of a copy up to a second later", withExceptions = Violation.class)
-void aCopyIsListedAlthoughItsServerDiesJustAfterMakingIt() {
-loseEdits(FleetLayout.of(9));
-fleet.restart(D);
-fleet.runUntil(() -> copiesOnDisks() > 0);
-fleet.runFor(Duration.ofMillis(20));
+  @ExpectedToFail(
+      value = "the directory hears of a copy up to a second later",
+      withExceptions = Violation.class)
+  void aCopyIsListedAlthoughItsServerDiesJustAfterMakingIt() {
+    loseEdits(FleetLayout.of(9));
+    fleet.restart(D);
+    fleet.runUntil(() -> copiesOnDisks() > 0);
+    fleet.runFor(Duration.ofMillis(20));
 
-fleet.crash(D);
-fleet.runFor(NOTICED);
+    fleet.crash(D);
+    fleet.runFor(NOTICED);
 
-Violation.require(!status(A).keptCopies().isEmpty(), "status lists each kept copy", "none is");
+    Violation.require(!status(A).keptCopies().isEmpty(), "status lists each kept copy", "none is");
   }
 
   @Test
-@ExpectedToFail(value = "the list of boards is refused while a copy is unread", withExceptions = Violation.class)
-void aCopyThatCannotBeReadDoesNotKeepTheBoardsFromABackup() {
-loseEdits(FleetLayout.of(9));
-fleet.restart(D);
-fleet.runUntil(() -> copiesOnDisks() > 0);
-fleet.server(D).disk().failReads(true);
-fleet.runFor(AGES);
-assertThat(status(D).keptCopies()).singleElement().matches(it -> it.seq() == null);
+  @ExpectedToFail(
+      value = "the list of boards is refused while a copy is unread",
+      withExceptions = Violation.class)
+  void aCopyThatCannotBeReadDoesNotKeepTheBoardsFromABackup() {
+    loseEdits(FleetLayout.of(9));
+    fleet.restart(D);
+    fleet.runUntil(() -> copiesOnDisks() > 0);
+    fleet.server(D).disk().failReads(true);
+    fleet.runFor(AGES);
+    assertThat(status(D).keptCopies()).singleElement().matches(it -> it.seq() == null);
 
-Answer list = ask(new BackupRequest.ListBoards(""), A);
+    Answer list = ask(new BackupRequest.ListBoards(""), A);
 
-Violation.require(list instanceof Answer.Listing, "sound boards are backed up", "%s", list);
+    Violation.require(list instanceof Answer.Listing, "sound boards are backed up", "%s", list);
   }
 
   private void returnWithCopy() {

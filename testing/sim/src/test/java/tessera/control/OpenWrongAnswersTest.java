@@ -1,8 +1,5 @@
 package tessera.control;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import tessera.sim.fleet.Ops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.check.Violation.require;
@@ -14,6 +11,8 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.sim.check.Violation;
+import tessera.sim.fleet.Ops;
 
 /** Shows the known wrong answers to edits. Only each test's last check may fail. */
 final class OpenWrongAnswersTest extends NorthScenario {
@@ -64,20 +64,26 @@ final class OpenWrongAnswersTest extends NorthScenario {
   }
 
   @Test
-@ExpectedToFail(value = "a copy without a time looks new once its outcome is forgotten", withExceptions = Violation.class)
-void anEditWithoutATimeIsAppliedOnceHoweverLateItIsResent() {
-beginWithNorthOn(3, A, B, C);
-Request.Edit edit = edit(1, AURORA + "," + Ops.cancel("aurora"), "north");
-Answer first = askWithoutATime(edit);
-assertConfirmed(first);
-for (int minute = 0; minute < 13; minute++) {
-fleet.runFor(Duration.ofMinutes(1));
-confirmAddition("later" + minute, A);
-}
+  @ExpectedToFail(
+      value = "a copy without a time looks new once its outcome is forgotten",
+      withExceptions = Violation.class)
+  void anEditWithoutATimeIsAppliedOnceHoweverLateItIsResent() {
+    beginWithNorthOn(3, A, B, C);
+    Request.Edit edit = edit(1, AURORA + "," + Ops.cancel("aurora"), "north");
+    Answer first = askWithoutATime(edit);
+    assertConfirmed(first);
+    for (int minute = 0; minute < 13; minute++) {
+      fleet.runFor(Duration.ofMinutes(1));
+      confirmAddition("later" + minute, A);
+    }
 
-Answer late = askWithoutATime(edit);
+    Answer late = askWithoutATime(edit);
 
-require(late.equals(first) || late instanceof Answer.Invalid, "an edit is applied once", "%s", late);
+    require(
+        late.equals(first) || late instanceof Answer.Invalid,
+        "an edit is applied once",
+        "%s",
+        late);
   }
 
   private Request.Edit edit(long n, String op, String... boards) {
@@ -90,10 +96,14 @@ require(late.equals(first) || late instanceof Answer.Invalid, "an edit is applie
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
   }
 
-private Answer askWithoutATime(Request.Edit edit) {
-var answers = new ArrayList<Answer>();
-fleet.server(A).connect(() -> {}).orElseThrow().submitUnstamped(edit, CALM.toNanos(), answers::add);
-fleet.runUntil(() -> !answers.isEmpty());
-return answers.get(0);
-}
+  private Answer askWithoutATime(Request.Edit edit) {
+    var answers = new ArrayList<Answer>();
+    fleet
+        .server(A)
+        .connect(() -> {})
+        .orElseThrow()
+        .submitUnstamped(edit, CALM.toNanos(), answers::add);
+    fleet.runUntil(() -> !answers.isEmpty());
+    return answers.get(0);
+  }
 }

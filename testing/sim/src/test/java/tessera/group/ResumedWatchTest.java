@@ -1,13 +1,13 @@
 package tessera.group;
 
-import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Event;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedWatch;
@@ -34,37 +34,38 @@ final class ResumedWatchTest extends HistoryScenario {
   }
 
   @Test
+  void aLocalOneGetsTheEditsThatOtherReplicasHave() {
+    beginWithALongHistory();
+    refillSlowly(F);
 
-void aLocalOneGetsTheEditsThatOtherReplicasHave() {
-beginWithALongHistory();
-refillSlowly(F);
-
-requireThatAWatchResumesOnF(true);
+    requireThatAWatchResumesOnF(true);
   }
 
   @Test
-@ExpectedToFail(value = "a replica that takes a snapshot passes it on to its watchers", withExceptions = Violation.class)
-void soDoesALocalOneOnAReplicaThatHasStalled() {
-begin(THREE.withSmallSettings());
-confirmVia(F);
-network.partition(List.of(F));
-fleet.runFor(AGES);
-makeHistory();
-SimulatedWatch watch = fleet.planner("wall").via(F).watch(board, OptionalLong.of(1), true);
-fleet.runFor(MOMENT);
+  @ExpectedToFail(
+      value = "a replica that takes a snapshot passes it on to its watchers",
+      withExceptions = Violation.class)
+  void soDoesALocalOneOnAReplicaThatHasStalled() {
+    begin(THREE.withSmallSettings());
+    confirmVia(F);
+    network.partition(List.of(F));
+    fleet.runFor(AGES);
+    makeHistory();
+    SimulatedWatch watch = fleet.planner("wall").via(F).watch(board, OptionalLong.of(1), true);
+    fleet.runFor(MOMENT);
 
-network.heal();
+    network.heal();
 
-requireEveryEdit(watch);
+    requireEveryEdit(watch);
   }
 
   private void requireThatAWatchResumesOnF(boolean isLocal) {
     SimulatedWatch watch =
         fleet.planner("wall").via(F).watch(board, OptionalLong.of(EDITS / 2), isLocal);
-requireEveryEdit(watch);
-}
+    requireEveryEdit(watch);
+  }
 
-private void requireEveryEdit(SimulatedWatch watch) {
+  private void requireEveryEdit(SimulatedWatch watch) {
     fleet.runUntil(watch::isUpToDate);
 
     Violation.require(

@@ -1,10 +1,5 @@
 package tessera.node;
 
-import java.util.Collections;
-import tessera.log.Ledger;
-import tessera.log.Log;
-import tessera.board.HeapTooSmallException;
-import tessera.api.ServerHeap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -13,6 +8,7 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,8 +20,12 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.api.ServerHeap;
 import tessera.base.ServerId;
+import tessera.board.HeapTooSmallException;
 import tessera.group.api.Group;
+import tessera.log.Ledger;
+import tessera.log.Log;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -457,24 +457,36 @@ class SmallHeapTest {
   }
 
   @Test
-@ExpectedToFail(value = "a checkpoint is read whole, so the server refuses to start", withExceptions = Violation.class)
-void aServerStartsAlthoughOneLogTakesOverAFifthOfItsHeap() {
-fleet = SimulatedFleet.unchecked(1, FleetLayout.of(3));
-fleet.foundCluster();
-SimulatedBoard north = fleet.createBoard("north", A, B, C);
-Ledger log = fleet.server(C).node(0).stack().log().ledger(Log.Namespace.GROUP, north.group().orElseThrow().number());
-for (int i = 0; log.contentBytes() <= ServerHeap.PROCESS_BYTES / 5; i += 50) {
-confirmAtOnce(north, i < 4_000 ? bookings(i, i + 50) : Collections.nCopies(50, Ops.annotate("c0", 4_000)).toArray(String[]::new));
-}
-fleet.runFor(Duration.ofSeconds(2));
-fleet.crash(C);
-fleet.server(C).setHeap(HEAP_BYTES);
+  @ExpectedToFail(
+      value = "a checkpoint is read whole, so the server refuses to start",
+      withExceptions = Violation.class)
+  void aServerStartsAlthoughOneLogTakesOverAFifthOfItsHeap() {
+    fleet = SimulatedFleet.unchecked(1, FleetLayout.of(3));
+    fleet.foundCluster();
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    Ledger log =
+        fleet
+            .server(C)
+            .node(0)
+            .stack()
+            .log()
+            .ledger(Log.Namespace.GROUP, north.group().orElseThrow().number());
+    for (int i = 0; log.contentBytes() <= ServerHeap.PROCESS_BYTES / 5; i += 50) {
+      confirmAtOnce(
+          north,
+          i < 4_000
+              ? bookings(i, i + 50)
+              : Collections.nCopies(50, Ops.annotate("c0", 4_000)).toArray(String[]::new));
+    }
+    fleet.runFor(Duration.ofSeconds(2));
+    fleet.crash(C);
+    fleet.server(C).setHeap(HEAP_BYTES);
 
-try {
-fleet.restart(C);
-} catch (HeapTooSmallException e) {
-throw new Violation("one board does not stop a server", e.toString());
-}
+    try {
+      fleet.restart(C);
+    } catch (HeapTooSmallException e) {
+      throw new Violation("one board does not stop a server", e.toString());
+    }
   }
 
   private void confirmAtOnce(SimulatedBoard board, String[] ops) {
