@@ -792,6 +792,9 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
 - [A sole seed took a `vouch` for a disk that it knew to be old](bug-sole-seed-takes-a-false-vouch.md)
 - [An unedited survivor took confirmed edits off its board](bug-unedited-survivor-drops-confirmed-edits.md)
+- [A redone move rejected itself, and the later edits stayed lost](bug-redone-move-rejects-itself.md)
+- [A redone move overwrote a newer edit](bug-redone-move-overwrites.md)
+- [A half move was finished after an operator had undone it](bug-undone-half-move-is-finished.md)
 - [A watch stayed stalled for ever after an adoption](bug-watch-stalls-after-an-adoption.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
 - [After a reload, a board could be live without the planner's own edits](bug-stale-board-after-a-reload.md)

@@ -26,3 +26,6 @@ A sole survivor reads its neighbours' clocks for each edit.
 ## What is left
 
 A replica that joins or restarts learns of the loss anew. It can then answer `beforeLoss` to an edit that was sent before that moment and before the wrong date, which costs its client a resend.
+
+The first case still shows on real servers with two lanes, and passes with one. Each lane has its own failure detector, which may hear no server beyond the board's roster. The lanes would have to share the clocks that they hear, which has not been tried.
+`OpenRecoveryIssuesTest.aSoleSurvivorsFastClockDatesNoEditOnAnyLane` is expected to fail.

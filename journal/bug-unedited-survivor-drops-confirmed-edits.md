@@ -37,6 +37,9 @@ The offering server stores nothing, and the copy is not changed. A failure at an
 
 `RedoneEditsTest` and `OpenRecoveryIssuesTest.anUneditedSurvivorTakesNoConfirmedEditOffItsBoard`. The simulator's seeds from 20,000,000,000 on demand every confirmed edit back, amid restarts and cuts.
 The first version left half moves alone, and seed 20000000031 failed for that. Many scenarios had asserted that the edits stay off the board, and now assert that they are on it.
+A tester who did not write them has read those changes. They are as strict as before, except that an edit which races with the heal may now follow the redone one, and that a kept copy may be listed with one to three servers.
+The reproduction of `server remove`'s false all-clear now edits the survivor, so that the lost edit stays in its copies. All of its checks are unchanged, so it is as strict.
+That tester found that a redone move could [reject itself](bug-redone-move-rejects-itself.md), [overwrite a newer edit](bug-redone-move-overwrites.md), or [follow its own undoing](bug-undone-half-move-is-finished.md).
 
 ## Cost
 
@@ -46,6 +49,6 @@ A berth plan's hash covers its versions, so its copies usually stay listed altho
 ## What is left
 
 - Any new edit ends the redoing, even one that arrives just after the heal. So do a logged edit of the survivor that the majority did not have, and a move from before the loss that the survivor finishes. A second loss gives up the first one's edits.
-- A move with a board that was edited stays in the copies, with all that follows it. If that edit arrives during the commit, the move is judged after it, like a resend.
+- A move with a board that was edited stays in the copies, with all that follows it.
 - If a copy's server has restarted, its last edits are not redone unless a majority's copies return, although it may have confirmed them.
 - A user's app that puts `seq`s in its state or its operations, other than as `ifVersion`, gets the old numbers in the operations. The redoing stops at the first edit that it rejects.

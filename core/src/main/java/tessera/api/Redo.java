@@ -16,7 +16,8 @@ public sealed interface Redo extends Request {
     QUERY,
     OFFER,
     MOVE,
-    HALF
+    HALF,
+    LEAVE_HALVES
   }
 
   String board();
@@ -34,6 +35,7 @@ public sealed interface Redo extends Request {
               in.number(),
               in.flag() ? new Witness(ServerId.read(in), in.number(), in.int31()) : null);
       case HALF -> new Half(in.string(), EditId.read(in));
+      case LEAVE_HALVES -> new LeaveHalves(in.string());
       case MOVE -> new Move(in.string(), EditId.read(in), in.list(RequestCodec::readPart));
     };
   }
@@ -75,6 +77,14 @@ public sealed interface Redo extends Request {
     @Override
     public void write(Encoder out) {
       id.write(out.choice(Kind.HALF).string(board));
+    }
+  }
+
+  /** Tells the board that its half moves are now for an operator to finish or undo. */
+  record LeaveHalves(String board) implements Redo {
+    @Override
+    public void write(Encoder out) {
+      out.choice(Kind.LEAVE_HALVES).string(board);
     }
   }
 

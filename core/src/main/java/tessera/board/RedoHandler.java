@@ -29,6 +29,9 @@ record RedoHandler(Board board, PendingRequests requests, BoardAccount account, 
   /** A message takes no further edit once it may add this much to the state. */
   private static final long MAX_GROWTH_BYTES = 1 << 20;
 
+  /** A move's {@code at} is renewed at this age, long before it would expire. */
+  private static final long MAX_AGE_MILLIS = 60_000;
+
   private static final Answer EDITED =
       new Answer.Invalid(
           Answer.Invalid.Reason.NOT_POSSIBLE, "the board has gone on with other edits");
@@ -42,16 +45,16 @@ record RedoHandler(Board board, PendingRequests requests, BoardAccount account, 
     ForkPoint fork = board.machine().forkPoint();
     if (!isFit) {
       answer.accept(board.refusal());
-    } else if (fork == null) {
+    } else if (fork == null || (request instanceof Redo.Half && fork.leavesHalves())) {
       answer.accept(EDITED);
     } else if (request instanceof Redo.Offer offer && offer.eraSeq() == fork.eraSeq()) {
       take(offer, fork, answer);
     } else if (request instanceof Redo.Move move && fork.awaits(move.id())) {
-      long atMillis = Math.max(board.timestamps().timeMillis(), board.machine().lossMillis());
-      board.edit(
-          new Request.Edit(
-              move.id().subject(), move.id().client(), move.id().n(), atMillis, 0, move.parts()),
-          unused -> answer.accept(report()));
+      attempt(move, fork, answer);
+    } else if (request instanceof Redo.LeaveHalves && !fork.leavesHalves()) {
+      multicast(
+          new BoardMessage.Redone(0, 0, board.timestamps(), 0, List.of(), null, 0, true, List.of()),
+          answer);
     } else if (request instanceof Redo.Half half && fork.awaits(half.id())) {
       Event.Edit part = requireNonNull(fork.nextMove());
       multicast(
@@ -63,6 +66,33 @@ record RedoHandler(Board board, PendingRequests requests, BoardAccount account, 
     } else {
       answer.accept(report());
     }
+  }
+
+  private void attempt(Redo.Move move, ForkPoint fork, Consumer<Answer> answer) {
+    long atMillis = board.machine().redoneMove().atMillis();
+    if (presentMillis() - atMillis > MAX_AGE_MILLIS) {
+      multicast(
+          List.of(),
+          0,
+          fork.nextMove(),
+          List.of(),
+          given -> {
+            if (board.isCreated() && board.machine().redoneMove().atMillis() > atMillis) {
+              serveNow(move, answer);
+            } else {
+              answer.accept(given);
+            }
+          });
+      return;
+    }
+    board.edit(
+        new Request.Edit(
+            move.id().subject(), move.id().client(), move.id().n(), atMillis, 0, move.parts()),
+        unused -> answer.accept(report()));
+  }
+
+  private long presentMillis() {
+    return Math.max(board.timestamps().timeMillis(), board.machine().lossMillis());
   }
 
   private void take(Redo.Offer offer, ForkPoint fork, Consumer<Answer> answer) {
@@ -123,14 +153,29 @@ record RedoHandler(Board board, PendingRequests requests, BoardAccount account, 
       Event.@Nullable Edit nextMove,
       List<BoardMessage.Testimony> testimonies,
       Consumer<Answer> answer) {
+    long tick = board.machine().dedupTable().tick();
+    multicast(
+        new BoardMessage.Redone(
+            board.seq(),
+            tick,
+            board.timestamps(),
+            growth,
+            edits,
+            nextMove,
+            presentMillis(),
+            false,
+            testimonies),
+        answer);
+  }
+
+  private void multicast(BoardMessage.Redone message, Consumer<Answer> answer) {
+    long growth = message.growthBytes();
     if (!requests.hasRoom() || !account.reserveNew(growth)) {
       answer.accept(BoardRefusals.noRoomToGrow());
       return;
     }
-    long tick = board.machine().dedupTable().tick();
     requests.multicast(
-        new BoardMessage.Redone(
-            board.seq(), tick, board.timestamps(), growth, edits, nextMove, testimonies),
+        message,
         given -> {
           account.release(growth);
           answer.accept(given instanceof Answer.Reached ? report() : given);

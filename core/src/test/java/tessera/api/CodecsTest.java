@@ -110,6 +110,7 @@ class CodecsTest {
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
             new Redo.Query("north"),
+            new Redo.LeaveHalves("north"),
             new Redo.Half("north", ID),
             new Redo.Offer("north", 9, List.of(EDIT), 4, new Redo.Witness(SERVERS.get(0), 3, 2)),
             new Redo.Move("north", ID, List.of(new Request.Part("north", JSON))),

@@ -465,6 +465,9 @@ public sealed interface BoardMessage {
    * @param growthBytes the most heap that the edits can add
    * @param edits their versions are translated
    * @param nextMove the part of a move that follows them, which is only noted
+   * @param atMillis the {@code at} for the attempts at that move
+   * @param leavesHalves whether an operator is being shown a half move. This counts at any {@code
+   *     seq}
    */
   record Redone(
       long seq,
@@ -473,6 +476,8 @@ public sealed interface BoardMessage {
       long growthBytes,
       List<Event.Edit> edits,
       Event.@Nullable Edit nextMove,
+      long atMillis,
+      boolean leavesHalves,
       List<Testimony> testimonies)
       implements BoardMessage {
     private static Redone read(Decoder in) {
@@ -483,6 +488,8 @@ public sealed interface BoardMessage {
           in.number(),
           in.list(EventCodec::readEdit),
           in.flag() ? EventCodec.readEdit(in) : null,
+          in.number(),
+          in.flag(),
           in.list(Testimony::read));
     }
 
@@ -493,7 +500,7 @@ public sealed interface BoardMessage {
       if (nextMove != null) {
         EventCodec.writeEdit(nextMove, out);
       }
-      out.list(testimonies, Testimony::write);
+      out.number(atMillis).flag(leavesHalves).list(testimonies, Testimony::write);
     }
   }
 

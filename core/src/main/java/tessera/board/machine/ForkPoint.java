@@ -34,6 +34,7 @@ public final class ForkPoint {
   private @Nullable StateHash doubtedHash;
 
   private long redone;
+  private boolean leavesHalves;
   private Event.@Nullable Edit nextMove;
 
   /** The {@linkplain #markOf marks} of the edits that each copy has, and cannot prove safe. */
@@ -66,6 +67,15 @@ public final class ForkPoint {
 
   public boolean awaits(EditId move) {
     return nextMove != null && nextMove.id().equals(move);
+  }
+
+  /** Whether an operator was shown a move that this board lacks, and may have undone it. */
+  public boolean leavesHalves() {
+    return leavesHalves;
+  }
+
+  void leaveHalves() {
+    leavesHalves = true;
   }
 
   public boolean keepsVersion(long version) {
@@ -125,7 +135,7 @@ public final class ForkPoint {
     if (doubtedHash != null) {
       EventCodec.writeHash(doubtedHash, out);
     }
-    out.number(redone).flag(nextMove != null);
+    out.number(redone).flag(leavesHalves).flag(nextMove != null);
     if (nextMove != null) {
       EventCodec.writeEdit(nextMove, out);
     }
@@ -139,6 +149,7 @@ public final class ForkPoint {
         new ForkPoint(
             in.number(), in.number(), in.number(), in.flag() ? EventCodec.readHash(in) : null);
     fork.redone = in.number();
+    fork.leavesHalves = in.flag();
     fork.nextMove = in.flag() ? EventCodec.readEdit(in) : null;
     in.list(BoardMessage.Testimony::read).forEach(fork::note);
     return fork;

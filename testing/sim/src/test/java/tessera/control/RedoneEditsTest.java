@@ -3,6 +3,8 @@ package tessera.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -102,6 +104,92 @@ final class RedoneEditsTest extends TwoDirectoriesScenario {
 
     assertNorthGoesOnWith("first");
     assertThat(stateVia(A) + stateOf("east", A)).doesNotContain("both");
+  }
+
+  /** The whole network fails while the voter holds its part. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 400})
+  void aMoveIsRedoneThoughAnAttemptIsAborted(int outageSeconds) {
+    beginUnchecked(FleetLayout.of(6).withOrdinaryLog());
+    fleet.createBoard("east", C, D, E);
+    fleet.createBoard("north", D, E, F);
+    giveUpMajority();
+    moveShipOnBothBoards(20);
+
+    fleet.network().heal();
+    for (int round = 0; round < 5; round++) {
+      // No hold comes once the last move is redone.
+      long endNanos = fleet.world().nanos() + Duration.ofSeconds(30).toNanos();
+      fleet.runUntil(() -> hasNorthAHold() || fleet.world().nanos() > endNanos);
+      fleet
+          .serverIds()
+          .forEach(one -> allBut(one).forEach(other -> fleet.network().cut(one, other)));
+      fleet.runFor(round == 4 ? Duration.ofSeconds(outageSeconds) : NOTICED);
+      fleet.network().heal();
+      fleet.runUntil(() -> !hasNorthAHold());
+    }
+    fleet.runFor(Duration.ofMinutes(11));
+
+    assertThat(stateVia(A)).contains("\"start\":20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"east", "north"})
+  void aMoveIsNeverRedoneOverANewerEdit(String board) {
+    for (int micros = 0; micros < 24_000; micros += 600) {
+      begin();
+      giveUpMajority();
+      moveShipOnBothBoards(40);
+      fleet.network().heal();
+      await(() -> stateOf(board, A).contains("ship"));
+      fleet.runFor(Duration.ofNanos(1_000L * micros));
+
+      Answer answer = ask(edit(Ops.move("ship", "B1", 900, 901), board), F);
+      fleet.runFor(NOTICED);
+
+      assertThat(stateOf(board, A).contains("\"start\":900"))
+          .as("%s after %d microseconds", answer, micros)
+          .isEqualTo(answer instanceof Answer.Confirmed);
+    }
+  }
+
+  @Test
+  void aHalfMoveThatAnOperatorWasShownIsLeftToThem() {
+    loseNorthsPartOfAMove();
+    assertThat(((Report.Board) ask(new Command.Describe("east"), A)).halfMoves()).hasSize(1);
+
+    requireThatItsUndoingOnEastStands();
+  }
+
+  @Test
+  @ExpectedToFail(value = "an undoing looks like any edit", withExceptions = Violation.class)
+  void aHalfMoveThatIsUndoneUnlistedStaysUndone() {
+    loseNorthsPartOfAMove();
+
+    requireThatItsUndoingOnEastStands();
+  }
+
+  private void loseNorthsPartOfAMove() {
+    beginUnchecked(FleetLayout.of(6).withOrdinaryLog());
+    fleet.createBoard("east", A, B, C);
+    fleet.createBoard("north", D, E, F);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(F));
+    fleet.runFor(NOTICED);
+    seqOf(edit(Ops.book("ship", "B1", 0, 1), "east", "north"));
+    fleet.runFor(NOTICED);
+    fleet.network().heal();
+    fleet.network().partition(List.of(D, E));
+    giveUpMajority();
+  }
+
+  private void requireThatItsUndoingOnEastStands() {
+    assertThat(ask(edit(Ops.cancel("ship"), "east"), A)).isInstanceOf(Answer.Confirmed.class);
+
+    heal();
+
+    String states = stateVia(A) + stateOf("east", A);
+    Violation.require(!states.contains("ship"), "an undone move stays undone", "%s", states);
   }
 
   @Test
@@ -218,6 +306,17 @@ final class RedoneEditsTest extends TwoDirectoriesScenario {
     fleet.network().partition(List.of(D, E));
     fleet.runFor(NOTICED);
     order(new Command.AcceptLoss(List.of(D, E), Command.ALL_BOARDS, true), A);
+  }
+
+  private void moveShipOnBothBoards(int times) {
+    seqOf(edit(Ops.book("ship", "B1", 0, 1), "east", "north"));
+    for (int start = 1; start <= times; start++) {
+      seqOf(edit(Ops.move("ship", "B1", start, start + 1), "east", "north"));
+    }
+  }
+
+  private boolean hasNorthAHold() {
+    return !fleet.boards().get(1).on(F).replica().holds().isEmpty();
   }
 
   private void heal() {
