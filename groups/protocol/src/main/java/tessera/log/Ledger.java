@@ -130,6 +130,14 @@ public interface Ledger {
   void takeOver(Ledger source, byte[] state);
 
   /**
+   * Writes the state and the places of the frames again, so that nothing depends on the record of a
+   * {@link #takeOver}. It does nothing before disk format 12, or if the ledger has no content.
+   *
+   * @return false if there is no room for that now
+   */
+  boolean repeatBase();
+
+  /**
    * Atomically replaces the checkpoint and the records by those of a ledger of another log, and
    * keeps the state. This blocks on that log's disk.
    *

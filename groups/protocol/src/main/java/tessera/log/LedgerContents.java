@@ -375,7 +375,14 @@ final class LedgerContents {
     return checkpoint == null ? 0 : checkpoint.length;
   }
 
-  /** Returns a number that changes with each base, and whenever a frame is moved. */
+  /** Writes a base that moves no frame, so that readers may go on where they are. */
+  void keepingPlaces(Runnable writeBase) {
+    long version = placesVersion;
+    writeBase.run();
+    placesVersion = version;
+  }
+
+  /** Returns a number that changes with any other base, and whenever a frame is moved. */
   long placesVersion() {
     return placesVersion;
   }

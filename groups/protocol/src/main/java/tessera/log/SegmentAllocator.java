@@ -156,6 +156,11 @@ final class SegmentAllocator {
     return evacuationBytes;
   }
 
+  /** Returns whether the disk format has a {@link FrameList}. */
+  boolean mayListFrames() {
+    return mayEvacuate.getAsBoolean();
+  }
+
   /** Returns whether evacuating all segments in turn is sure to gain room. */
   boolean wouldEvacuationGain() {
     return mayEvacuate.getAsBoolean() && (reached - oldest) * segmentBytes > allMovesBytes;

@@ -193,6 +193,9 @@ final class StoredLedger implements Ledger {
   public void onDivisionWanted(Runnable divider) {
     checkpointer = divider;
     isDivisible = true;
+    if (contents.isListed()) {
+      updatePin();
+    }
   }
 
   @Override
@@ -307,6 +310,18 @@ final class StoredLedger implements Ledger {
     write(Kind.TAKEN_OVER, 0, other.key, NO_PAYLOAD);
     contents.takeOver(other.contents);
     closeBase();
+  }
+
+  @Override
+  public boolean repeatBase() {
+    if (!needsCheckpointToMove() || !segments.mayListFrames()) {
+      return true;
+    }
+    if (!writer.reserve(contents.frames() * FrameReferences.USUAL_BYTES)) {
+      return false;
+    }
+    contents.keepingPlaces(this::writeList);
+    return true;
   }
 
   @Override
@@ -464,7 +479,7 @@ final class StoredLedger implements Ledger {
     if (needsCheckpointToMove() || state() != null || wasDamaged()) {
       // A ledger whose base was lost pins the evidence of the loss until its damage is recorded.
       long base = contents.basePosition();
-      pins.pin(this, base == LogOffset.NONE ? 0 : LogOffset.segment(base), contents.baseBytes());
+      pins.pin(this, base == LogOffset.NONE ? 0 : LogOffset.segment(base), baseBytes());
     } else {
       pins.unpin(this);
     }
@@ -497,8 +512,9 @@ final class StoredLedger implements Ledger {
     return contents.basePosition();
   }
 
+  /** No checkpoint ever replaces the records of a ledger that is divided, so they count too. */
   long baseBytes() {
-    return contents.baseBytes();
+    return contents.baseBytes() + (isDivisible ? contents.bytesAfterBase() : 0);
   }
 
   /** Returns roughly how much {@link #moveForward} would write. */
