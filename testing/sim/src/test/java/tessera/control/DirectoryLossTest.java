@@ -258,6 +258,9 @@ class DirectoryLossTest extends FleetScenario {
       assertThat(seqOf("rotterdam", via)).isEqualTo(firstSeq + 1);
       assertThat(seqOf(displaced, via)).isEqualTo(2);
     }
+    assertThat(((Report.Board) ask(new Command.Describe(displaced), C)).unchecked())
+        .as("why its half moves cannot be listed")
+        .hasSize(1);
     var part = new Request.Part(displaced, "[]".getBytes(UTF_8));
     var edit = new Request.Edit("s", "c", 1, fleet.server(D).wallMillis(), 0, List.of(part));
     assertTurnedDown(edit, D, Answer.Invalid.Reason.NOT_POSSIBLE, "can only be read");
