@@ -534,6 +534,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A client that pipelined requests and then closed its half got no last answer](bug-half-closed-pipeline-loses-its-last-answer.md)
 - [The resend of a half-applied move got 200](bug-half-move-gets-200.md)
 - [A half-applied move was called `reused`](bug-half-move-is-called-reused.md)
+- [A list of half moves was called complete when that could not be known](bug-half-move-list-called-complete.md)
 - [A half-typed time overwrote a colleague's, unasked](bug-half-typed-time-overwrites.md)
 - [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
 - [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
