@@ -12,6 +12,8 @@ Only the database told of a takeover, and nothing told of the name that the take
 
 The taker announces both on the `BroadcastChannel`, which a busy tab reads when it wakes. The first tab no longer takes such an edit for its own after a wipe, and recognises its event.
 
+An independent tester confirmed both with a busy tab in Chromium. If the taker was reloaded, the edit still showed twice, because the next taker addressed only the last holder. It now addresses the maker too.
+
 ## Test
 
 Two tests of `tabs.test.ts` that were expected to fail. Their model of a browser now carries the announcements.

@@ -245,28 +245,36 @@ test("an edit that a tab adopts goes after those that it has loaded", async () =
   expect(applied()).toEqual(["old", "new"]);
 });
 
-test("a tab shows an edit once, although another has taken it over and sent it", async () => {
-  const first = await browser.connect("ines");
-  const notes = first.open("notes", json);
-  world.cluster.create("other", json, []);
-  await browser.run(200);
-  let longest = 0;
-  notes.subscribe(() => {
-    longest = Math.max(longest, (notes.current().state as unknown[]).length);
-  });
-  world.cluster.fate = () => "held";
-  world.cluster.tamper = (it) => (it.reason === "held" ? { ...it, retryAfterMs: 3_000 } : it);
-  first.edit(notes.part(), { board: "other", ops: [] });
-  append(first, "taken");
-  await browser.run(200);
+test.each([1, 2])(
+  "a tab shows an edit once, although it was sent after %s takeovers",
+  async (takers) => {
+    const first = await browser.connect("ines");
+    const notes = first.open("notes", json);
+    world.cluster.create("other", json, []);
+    await browser.run(200);
+    let longest = 0;
+    notes.subscribe(() => {
+      longest = Math.max(longest, (notes.current().state as unknown[]).length);
+    });
+    world.cluster.fate = () => "held";
+    world.cluster.tamper = (it) => (it.reason === "held" ? { ...it, retryAfterMs: 3_000 } : it);
+    first.edit(notes.part(), { board: "other", ops: [] });
+    append(first, "taken");
+    await browser.run(200);
+    if (takers > 1) {
+      const between = await browser.connect("ines", browser.tab({ blind: true }));
+      await browser.run(200);
+      between.close();
+    }
 
-  world.cluster.fate = () => "served";
-  world.cluster.tamper = (it) => it;
-  await browser.connect("ines", browser.tab({ blind: true }));
-  await browser.run(2_000);
+    world.cluster.fate = () => "served";
+    world.cluster.tamper = (it) => it;
+    await browser.connect("ines", browser.tab({ blind: true }));
+    await browser.run(2_000);
 
-  expect(longest).toBeLessThan(2);
-});
+    expect(longest).toBeLessThan(2);
+  },
+);
 
 test("an edit that was taken over is applied once, although the database is then deleted", async () => {
   const opened = vi.spyOn(indexedDB, "open");

@@ -49,6 +49,17 @@ export function makerOf({ origin, shelf }: Row): string {
   return origin?.split(" ")[0] ?? shelf;
 }
 
+/** The row's key, and the one that it had at first if it has been moved. */
+export function keysOf({ shelf, id, origin }: Row): [shelf: string, id: number][] {
+  const [maker = shelf, first] = origin?.split(" ") ?? [];
+  return maker === shelf
+    ? [[shelf, id]]
+    : [
+        [shelf, id],
+        [maker, Number(first)],
+      ];
+}
+
 /** Until a server has told a client its cluster, their URLs stand for it. */
 export function belongsTo(home: Home | undefined, { cluster, servers }: Row): boolean {
   if (home?.cluster !== undefined && cluster !== undefined) return home.cluster === cluster;

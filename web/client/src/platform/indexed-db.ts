@@ -3,6 +3,7 @@ import { type Home, type Name, type Store, type StoredEdit, TakenOver } from "..
 import {
   belongsTo,
   identityOf,
+  keysOf,
   makerOf,
   merged,
   openDatabase,
@@ -53,8 +54,8 @@ class Shelf implements Store {
     number,
     Pick<Row, "savedAt" | "origin" | "takenBy"> & { database: string }
   >();
-  /** Where the edits that this client has taken over were before. */
-  readonly #sources = new Map<number, Takeover["from"]>();
+  /** Where the edits that this client has taken over were made, and where they were last. */
+  readonly #sources = new Map<number, Takeover["from"][]>();
   /** The edits that another client has said it has, which holds even if the database is deleted. */
   readonly #surrendered = new Set<number>();
   readonly #listeners: ((id: number, name: Name) => void)[] = [];
@@ -141,10 +142,9 @@ class Shelf implements Store {
   }
 
   #announce(edits: readonly StoredEdit[]): void {
-    const takeovers = edits.flatMap(({ id, name }) => {
-      const from = this.#sources.get(id);
-      return from ? { from, name } : [];
-    });
+    const takeovers = edits.flatMap(({ id, name }) =>
+      (this.#sources.get(id) ?? []).map((from) => ({ from, name })),
+    );
     if (takeovers.length > 0) this.#liveness.announce?.(takeovers);
   }
 
@@ -275,7 +275,7 @@ class Shelf implements Store {
     for (const row of moved) {
       this.#onShelved(row, database);
       const former = formers.get(row.origin);
-      if (former) this.#sources.set(row.id, [former.shelf, former.id]);
+      if (former) this.#sources.set(row.id, keysOf(former));
     }
     this.#announce(moved);
     return moved.map(({ shelf, subject, savedAt, origin, takenBy, servers, ...edit }) => edit);
