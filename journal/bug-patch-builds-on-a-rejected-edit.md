@@ -18,7 +18,10 @@ There is one rule (`premises.ts`): each earlier edit that decides which element 
 | --- | --- |
 | Add a `test` of the element to each patch | It changes the user's operations, confuses equal elements, and rejects an edit for any change inside its element. |
 | Depend on every pending edit | One rejection would take all later edits, and typing would go one round trip at a time. |
-| Take a lone `replace` for the same element | It was tried, and the random test deleted another card. Now only a later edit that itself just replaces values passes it. |
+| Take a lone `replace` for the same element | It was tried, and the random test deleted another card. |
+| Let any patch of lone replacements pass a lone `replace` | A tester's text for a new element then overwrote the old element's. And a drag that replaced both coordinates of `[x, y]` fell 17 s behind in 3 s. Now a patch passes another only if both just replace, and it replaces every path that the other does. |
+
+The same tester found that one `test` exempted two removals at its index. A `test` no longer counts once its own patch has shifted that element.
 
 ## Test
 
@@ -26,7 +29,7 @@ There is one rule (`premises.ts`): each earlier edit that decides which element 
 
 ## Cost
 
-A patch that rests on another goes a round trip after it. A `test` of something else no longer exempts it. Making a patch by index takes time in proportion to the pending edits: on a busy machine, a loop of 5,000 took 1.4 s for replacements and 6.1 s for insertions. The Java client shows no pending edits, and is unchanged.
+A patch that rests on another goes a round trip after it. A `test` of something else no longer exempts it. A loop of 10,000 replacements froze Chromium for 4 to 7 s on a busy machine, against 0.3 s before the rule. Since the pending edits are looked up by path (`writers.ts`), it takes 1 to 3 s. A loop of insertions or removals by index is quadratic, as it was under the first fix, and slower: about 4,900 insertions in 12 s, against 8,400. The Java client shows no pending edits, and is unchanged.
 
 ## What is left
 

@@ -1,5 +1,6 @@
 import fc from "fast-check";
-import { beforeEach, describe, expect, test } from "vitest";
+import { beforeEach, describe, expect, test, vi } from "vitest";
+import { LocalEdit } from "../src/core/local-edit.ts";
 import type { Board, Client, Edit } from "../src/index.ts";
 import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
 import { Browser } from "./support/browser.ts";
@@ -61,6 +62,10 @@ describe("behind a rejected edit, a patch by index", () => {
     ["its column was moved", [...COLUMN_MOVED, remove("/cols/0/cards/2")]],
     ["its list was renamed", [add("/todo/0"), move("/todo", "/later"), remove("/later/2")]],
     ["its element was replaced", [replace("/todo/0", "z"), remove("/todo/0")]],
+    [
+      "it writes into a replaced element",
+      [replace("/cols/0", { cards: [] }), replace("/cols/0/cards", ["z"])],
+    ],
     ["its list was filtered", [replace("/todo", ["b", "c"]), remove("/todo/0")]],
   ])("is rejected if %s", async (_, ops) => {
     expect(await resultBehind(ops)).toBe("changed");
@@ -95,6 +100,32 @@ describe("behind a rejected edit, a patch by index", () => {
     expect(await resultOf(notes.edit(remove("/todo/0")))).toBe("changed");
   });
 
+  test("is rejected although it tests the element that had the index earlier in the patch", async () => {
+    omarEdits(replace("/rev", 2));
+    notes.edit(GUARD, add("/todo/1"));
+    const edit = notes.edit(
+      { op: "test", path: "/todo/0", value: "a" },
+      remove("/todo/0"),
+      remove("/todo/0"),
+    );
+    expect(await resultOf(edit)).toBe("changed");
+  });
+
+  test("is applied if it replaces everything that the other did", async () => {
+    omarEdits(replace("/rev", 2));
+    notes.edit(GUARD, replace("/todo/0", "x"), replace("/todo/1", "y"));
+    const edit = notes.edit(replace("/todo/0", "xx"), replace("/todo/1", "yy"));
+    expect(await resultOf(edit)).toBe("confirmed");
+  });
+
+  test("is rejected if it replaces another element at the same path", async () => {
+    omarEdits(replace("/rev", 2));
+    notes.edit(GUARD, replace("/todo/1", "x"), replace("/todo/2", "y"));
+    notes.edit(add("/todo/0"));
+    const edit = notes.edit(replace("/todo/1", "aa"), replace("/todo/2", "xx"));
+    expect(await resultOf(edit)).toBe("changed");
+  });
+
   test("is rejected although it tests something else", async () => {
     omarEdits(replace("/rev", 2));
     notes.edit(GUARD, add("/todo/0"));
@@ -110,6 +141,15 @@ test.each([
   omarEdits(replace("/rev", rev));
   notes.edit({ op: "test", path: "/rev", value: 2 }, add("/todo/0"));
   expect(await resultOf(notes.edit(remove("/todo/1")))).toBe(result);
+});
+
+test("a loop of replacements does not go through the pending edits for each", () => {
+  const changesOn = vi.spyOn(LocalEdit.prototype, "changesOn");
+  for (let n = 0; n < 500; n++) notes.edit(replace(`/todo/${n % 3}`, n));
+  const looks = changesOn.mock.calls.length;
+  changesOn.mockRestore();
+
+  expect(looks).toBeLessThan(5_000);
 });
 
 describe("behind a closed tab's insertion, a patch by index", () => {

@@ -1,6 +1,6 @@
 import type { Edit, Outcome, Part } from "./api.ts";
 import type { Inverse } from "./model.ts";
-import { type Changes, changesOfPatch } from "./positions.ts";
+import { type Changes, changesOf } from "./positions.ts";
 import { Standing } from "./replacements.ts";
 import type { Name, Screen, StoredEdit } from "./store.ts";
 import type { Answer, Verdict } from "./wire.ts";
@@ -158,7 +158,7 @@ export class LocalEdit implements Edit {
   /** What each of its operations on the board does, if they are JSON Patch. */
   changesOn(board: string): readonly Changes[] {
     const ops = this.opsOn(board);
-    if (this.#parsed?.ops !== ops) this.#parsed = { ops, changes: changesOfPatch(ops) };
+    if (this.#parsed?.ops !== ops) this.#parsed = { ops, changes: ops.map(changesOf) };
     return this.#parsed.changes;
   }
 

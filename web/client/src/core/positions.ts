@@ -12,8 +12,7 @@ export type Place = readonly (string | number | null)[];
 
 /** What an operation does at one path. A move is a removal and an insertion. */
 export interface Change {
-  /** An `update` is a `replace` that cannot be part of a reordering. */
-  readonly kind: "insert" | "replace" | "update" | "remove";
+  readonly kind: "insert" | "replace" | "remove";
   readonly steps: readonly string[];
   /** Where the value comes from, if the operation does not hold it. */
   readonly source?: readonly string[];
@@ -44,16 +43,6 @@ export function changesOf(operation: unknown): Changes {
   return op === "copy" ? [arrival] : [arrival, { kind: "remove", steps: source }];
 }
 
-/** A patch that replaces several elements of one array may be reordering them. One alone cannot. */
-export function changesOfPatch(ops: readonly unknown[]): Changes[] {
-  const all = ops.map(changesOf);
-  const containerOf = ({ steps }: Change) => steps.slice(0, -1).join("/");
-  const counts = new Map<string, number>();
-  for (const key of all.flat().map(containerOf)) counts.set(key, (counts.get(key) ?? 0) + 1);
-  const isUpdate = (it: Change) => it.kind === "replace" && counts.get(containerOf(it)) === 1;
-  return all.map((changes) => changes.map((it) => (isUpdate(it) ? { ...it, kind: "update" } : it)));
-}
-
 /**
  * Returns where these elements may have been before an operation, leaving out those that it has
  * made. Returns the same array if they are at their places with or without the operation.
@@ -80,13 +69,13 @@ export function distinct(places: readonly Place[]): Place[] {
   return [...new Map(places.map((place) => [JSON.stringify(place), place])).values()];
 }
 
-function touches({ kind, steps }: Change, place: Place): boolean {
+export function touches({ kind, steps }: Change, place: Place): boolean {
   const depth = steps.length - 1;
   if (place.length <= depth || !isAt(steps, place, depth)) return false;
   const name = steps[depth];
   const step = place[depth];
   if (name === undefined || names(name, step)) return true;
-  if (kind === "replace" || kind === "update") return false;
+  if (kind === "replace") return false;
   return typeof step === "number" ? Number(name) < step : mayBeIndex(step) && mayBeIndex(name);
 }
 

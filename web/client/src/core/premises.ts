@@ -7,6 +7,7 @@
 import type { PendingPart } from "./api.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { distinct, mayBeIndex, type Place, placesBefore } from "./positions.ts";
+import { writersOf } from "./writers.ts";
 
 /**
  * Makes a new edit rest on the board's pending edits as they are shown.
@@ -19,14 +20,15 @@ export function restOnPending(
   chosen: readonly Place[],
   pending: readonly PendingPart<unknown>[],
 ): readonly Place[] {
+  const decides = (earlier: LocalEdit) => decidesFor(edit, earlier, board, chosen);
+  if (!writersOf(board, pending).some(chosen, decides)) return chosen;
   const implied = new Set<number>();
-  const rewrites = onlyRewrites(edit, board);
   let places = chosen;
   let visited = chosen.map(atAnyIndex);
   for (const part of pending.toReversed()) {
     const earlier = part.edit as LocalEdit;
-    const before = placesBeforeEdit(earlier, board, places, rewrites);
-    if (before === places) continue;
+    const before = placesBeforeEdit(earlier, board, places);
+    if (before === places || (places === chosen && overwrites(edit, earlier, board))) continue;
     if (part.conflict) {
       edit.exclude(earlier);
       continue;
@@ -45,11 +47,9 @@ export function restOnPending(
 export function excludeStrangers(edit: LocalEdit, strangers: readonly LocalEdit[]): void {
   if (edit.name || edit.isDecided()) return;
   for (const [board, { seq, places }] of edit.screens) {
-    const rewrites = onlyRewrites(edit, board);
     for (const stranger of strangers) {
       const wasShown = (stranger.seqs.get(board) ?? Number.POSITIVE_INFINITY) <= seq;
-      if (!wasShown && placesBeforeEdit(stranger, board, places, rewrites) !== places)
-        edit.exclude(stranger);
+      if (!wasShown && decidesFor(edit, stranger, board, places)) edit.exclude(stranger);
     }
   }
 }
@@ -65,28 +65,24 @@ export function excludeOtherMakers(edits: readonly LocalEdit[]): void {
   }
 }
 
-/** Such an edit, like a keystroke, need not wait for earlier updates of the same element. */
-function onlyRewrites(edit: LocalEdit, board: string): boolean {
-  return edit
-    .changesOn(board)
-    .flat()
-    .every(({ kind }) => kind === "update");
+function decidesFor(edit: LocalEdit, earlier: LocalEdit, board: string, places: readonly Place[]) {
+  if (placesBeforeEdit(earlier, board, places) === places) return false;
+  return places.some((place) => place.includes(null)) || !overwrites(edit, earlier, board);
 }
 
-function placesBeforeEdit(
-  edit: LocalEdit,
-  board: string,
-  after: readonly Place[],
-  rewrites: boolean,
-) {
+/** Such an edit, like a keystroke or a drag, has the same result with or without the earlier one. */
+function overwrites(edit: LocalEdit, earlier: LocalEdit, board: string): boolean {
+  const [own, others] = [edit.changesOn(board).flat(), earlier.changesOn(board).flat()];
+  if ([...own, ...others].some(({ kind }) => kind !== "replace")) return false;
+  const paths = new Set(own.map(({ steps }) => JSON.stringify(steps)));
+  return others.every(({ steps }) => paths.has(JSON.stringify(steps)));
+}
+
+function placesBeforeEdit(edit: LocalEdit, board: string, after: readonly Place[]) {
   // What happens inside the elements does not move them, and that is most of a large patch.
   const depth = after.reduce((most, place) => Math.max(most, place.length), 0);
   return edit.changesOn(board).reduceRight((places, changes) => {
-    const isInside =
-      places === after &&
-      changes.every(({ kind, steps }) =>
-        rewrites && kind === "update" ? steps.length >= depth : steps.length > depth,
-      );
+    const isInside = places === after && changes.every(({ steps }) => steps.length > depth);
     return isInside ? places : placesBefore(changes, places);
   }, after);
 }

@@ -1,16 +1,26 @@
-import { changesOf, distinct, mayBeIndex, type Place, placesBefore } from "../../core/positions.ts";
+import {
+  changesOf,
+  distinct,
+  mayBeIndex,
+  type Place,
+  placesBefore,
+  touches,
+} from "../../core/positions.ts";
 import { childOf, isArray, type Json, type PatchOp, stepsOf } from "./patch.ts";
+
+interface Test {
+  /** Its position in the patch. */
+  readonly at: number;
+  readonly steps: readonly string[];
+  readonly place: Place;
+}
 
 /** See `Model.chosenByIndex`. A patch that tests an element says for itself which one it means. */
 export function chosenByIndex(ops: readonly PatchOp[], shown: () => Json | undefined): Place[] {
-  const tests = ops.flatMap((op) => (op.op === "test" ? [stepsOf(op.path)] : []));
-  const elementOf = (steps: readonly string[]): Place[] => {
-    const element = steps.slice(0, steps.findLastIndex(mayBeIndex) + 1);
-    const covers = (test: string[]) => element.every((step, at) => (test[at] ?? step) === step);
-    return element.length === 0 || tests.some(covers) ? [] : [element];
-  };
+  const tests = testsFor(ops);
   let places: readonly Place[] = [];
-  for (const changes of ops.map(changesOf).reverse()) {
+  for (const [at, changes] of [...ops.map(changesOf).entries()].reverse()) {
+    const elementOf = (steps: readonly string[]) => untestedElementOf(steps, tests[at] ?? []);
     const [last, ...removal] = changes;
     if (last === undefined) continue;
     // The front of an array, like its end, is the same place whatever the array holds.
@@ -25,6 +35,29 @@ export function chosenByIndex(ops: readonly PatchOp[], shown: () => Json | undef
   }
   const state = places.length > 0 ? shown() : undefined;
   return distinct(places.map((place) => resolved(place, state)).filter((it) => it.length > 0));
+}
+
+function untestedElementOf(steps: readonly string[], tests: readonly Test[]): Place[] {
+  const element = steps.slice(0, steps.findLastIndex(mayBeIndex) + 1);
+  const covers = (test: Test) => element.every((step, at) => (test.steps[at] ?? step) === step);
+  return element.length === 0 || tests.some(covers) ? [] : [element];
+}
+
+/** Gives each operation the patch's tests, less those whose element it has shifted by then. */
+function testsFor(ops: readonly PatchOp[]): (readonly Test[])[] {
+  const placeOf = (path: string) => stepsOf(path).map((it) => (mayBeIndex(it) ? Number(it) : it));
+  let tests = ops.flatMap((op, at) =>
+    op.op === "test" ? { at, steps: stepsOf(op.path), place: placeOf(op.path) } : [],
+  );
+  return ops.map((op, now) => {
+    const before = tests;
+    const shifts = changesOf(op).filter(
+      (it) => it.kind !== "replace" && mayBeIndex(it.steps.at(-1)),
+    );
+    if (shifts.length > 0)
+      tests = tests.filter(({ at, place }) => at > now || !shifts.some((it) => touches(it, place)));
+    return before;
+  });
 }
 
 /** Tells indexes from members' names, and cuts the place after its last index. */
