@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryGaps {
   private static final Pattern END = Pattern.compile("after seq ([0-9]{1,18})\\b");
 
+  private static final String LOST = ". Edits of this gap were lost before they expired";
+
   private HistoryGaps() {}
 
-  public static Answer ofBoard(long firstGone, long lastGone, long oldestSeq) {
+  public static Answer ofBoard(long firstGone, long lastGone, long oldestSeq, boolean isLost) {
     return new Answer.Invalid(
         Answer.Invalid.Reason.GONE,
         "edit "
@@ -18,7 +20,8 @@ public final class HistoryGaps {
             + " is no longer kept; read the board instead. The history goes on after seq "
             + lastGone
             + ". Its oldestSeq is "
-            + oldestSeq);
+            + oldestSeq
+            + (isLost ? LOST : ""));
   }
 
   public static Answer ofCopy(String name, long lastGone) {
@@ -31,6 +34,11 @@ public final class HistoryGaps {
     return other instanceof Answer.Invalid it && it.isGoneHere() && endOf(it) < endOf(gap)
         ? it
         : gap;
+  }
+
+  /** Returns whether the gap has edits that were dropped neither for their age nor for room. */
+  public static boolean isLoss(Answer answer) {
+    return answer instanceof Answer.Invalid invalid && invalid.message().contains(LOST);
   }
 
   /** Returns the last {@code seq} of the gap, or 0 if the answer does not say. */

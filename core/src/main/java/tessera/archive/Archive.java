@@ -169,7 +169,7 @@ public final class Archive {
 
   /** Returns whether the disk, when it was last measured, could spare so many more bytes. */
   public boolean affords(long bytes) {
-    return upkeep.room().affordsCopyOf(bytes);
+    return upkeep.room().sparesForGood(bytes);
   }
 
   /** Lets the archive fill its share however little is free, until {@link #endImport}. */

@@ -127,6 +127,10 @@ public final class Backup {
                 // Any deletion of a board that was noticed so far happened before every mark.
                 boolean hasAll = boardBackups.keySet().containsAll(kept);
                 retryReason = hasAll ? "" : "a kept copy was renamed or deleted";
+                for (BoardBackup copy :
+                    boardBackups.values().stream().filter(BoardBackup::lacksApp).toList()) {
+                  copyAgain(copy, "the app of " + copy.name() + " was not known");
+                }
                 continueOrRetry(this::markAll);
               });
         });
@@ -146,7 +150,9 @@ public final class Backup {
             BoardBackup boardBackup = known.get(board.spec().name());
             boardBackups.put(
                 board.spec().name(),
-                boardBackup != null ? boardBackup : new BoardBackup(board.spec()));
+                boardBackup != null
+                    ? boardBackup.listedAgainAs(board.spec())
+                    : new BoardBackup(board.spec()));
           }
           missing.keySet().retainAll(boardBackups.keySet());
           boardBackups.keySet().removeAll(missing.keySet());

@@ -48,17 +48,26 @@ public final class BackupCoverage {
         answer -> done.accept(BoardRefusals.saysDeleted(answer, board)));
   }
 
-  /** Returns why the older archive may hold the last copy of something, if it may. */
-  public Optional<String> reasonToKeep(BackupArchive older) {
-    if (older.manifest().cluster() != newer.manifest().cluster()) {
+  public boolean isOfSameCluster(BackupArchive other) {
+    return other.manifest().cluster() == newer.manifest().cluster();
+  }
+
+  /**
+   * Returns why the older archive may hold the last copy of something, if it may.
+   *
+   * @param staying another archive of the cluster, whose edits count as saved too
+   */
+  public Optional<String> reasonToKeep(BackupArchive older, Optional<BackupArchive> staying) {
+    if (!isOfSameCluster(older)) {
       return Optional.of("it is of another cluster");
     }
     return older.manifest().boards().stream()
-        .flatMap(board -> reasonToKeep(older, board.spec().name(), board.seq()).stream())
+        .flatMap(board -> reasonToKeep(older, staying, board.spec().name(), board.seq()).stream())
         .findFirst();
   }
 
-  private Optional<String> reasonToKeep(BackupArchive older, String board, long olderSeq) {
+  private Optional<String> reasonToKeep(
+      BackupArchive older, Optional<BackupArchive> staying, String board, long olderSeq) {
     Long seq = seqs.get(board);
     if (seq == null) {
       return retired.contains(board) && isDeleted.test(board)
@@ -67,13 +76,15 @@ public final class BackupCoverage {
     }
     return seq < olderSeq
         ? Optional.of("it has a later state of board " + board)
-        : compareHistories(older, board, olderSeq);
+        : compareHistories(older, staying, board, olderSeq);
   }
 
-  private Optional<String> compareHistories(BackupArchive older, String board, long olderSeq) {
+  private Optional<String> compareHistories(
+      BackupArchive older, Optional<BackupArchive> staying, String board, long olderSeq) {
     int days = newer.manifest().retainDays().getOrDefault(board, Request.Retention.MAX_DAYS);
     long expiredMillis = nowMillis - Duration.ofDays(days).toMillis();
     var present = new Cursor(newer, board);
+    Optional<Cursor> elsewhere = staying.map(archive -> new Cursor(archive, board));
     long lastEdit = olderSeq;
     for (var past = new Cursor(older, board); past.item != null; past.advance()) {
       HistoryItem item = past.item;
@@ -81,7 +92,8 @@ public final class BackupCoverage {
         lastEdit = item.after();
       } else if (item instanceof HistoryItem.Applied applied
           && applied.edit().timeMillis() > expiredMillis
-          && !isSame(applied.edit(), present.advanceTo(item.last()))) {
+          && !isSame(applied.edit(), present.advanceTo(item.last()))
+          && elsewhere.filter(it -> isSame(applied.edit(), it.advanceTo(item.last()))).isEmpty()) {
         return Optional.of(lacking(item.last(), board));
       }
     }

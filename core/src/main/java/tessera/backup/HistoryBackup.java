@@ -25,6 +25,7 @@ final class HistoryBackup {
   /** Whether the cluster may have edits that were passed over. */
   private boolean isInDoubt;
 
+  private boolean hasLoss;
   private long lastSaved;
 
   HistoryBackup(
@@ -51,6 +52,7 @@ final class HistoryBackup {
           if (answer instanceof Answer.Edits page) {
             onPage(seq, page.events().stream().filter(it -> it.seq() <= cutSeq).toList());
           } else if (isGone(answer)) {
+            hasLoss |= HistoryGaps.isLoss(answer);
             onGap(seq, HistoryGaps.endOf(answer));
           } else {
             finish(false);
@@ -160,6 +162,7 @@ final class HistoryBackup {
     if (isWhole || !records.isEmpty()) {
       append(List.of(new HistoryItem.End(cutSeq)));
     }
-    done.accept(new BackupManifest.History(List.copyOf(records), isWhole && !isInDoubt));
+    done.accept(
+        new BackupManifest.History(List.copyOf(records), isWhole && !isInDoubt && !hasLoss));
   }
 }

@@ -260,7 +260,10 @@ final class ReadHandler {
   private Answer gone(Request.History request, long after) {
     long last =
         Math.min(history.lackAfter(after).lastOrdinal(), history.jumps().ordinalOf(board.seq()));
+    long before = history.jumps().ordinalOf(after);
+    boolean isLost =
+        history.gaps().ranges().stream().anyMatch(it -> it.last() > before && it.after() < last);
     return HistoryGaps.ofBoard(
-        request.after() + 1, history.jumps().seqOf(last), history.oldestSeq());
+        request.after() + 1, history.jumps().seqOf(last), history.oldestSeq(), isLost);
   }
 }

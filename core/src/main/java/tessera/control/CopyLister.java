@@ -45,13 +45,17 @@ public record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue de
         directory.positions().stream().filter(it -> !it.isDown()).map(FleetPosition::id);
     List<Report.KeptCopy> recorded =
         directory.keptCopies().stream().filter(it -> !directory.isRemoved(it.server())).toList();
+    // A holder that has just returned has yet to hear of a deletion.
+    Consumer<List<Report.KeptCopy>> undeleted =
+        all ->
+            done.accept(all.stream().filter(it -> !directory.isDeletedCopy(it.board())).toList());
     long leftMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
     fleetSurvey.gather(
         Stream.concat(mayRun, Stream.of(self)).distinct().toList(),
         // Without a subject, each server would list its unhealthy replicas.
         List.of(new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE)),
         Math.min(MAX_SURVEY_MILLIS, leftMillis / 2),
-        findings -> list(recorded, findings.vitals(), deadlineNanos, done));
+        findings -> list(recorded, findings.vitals(), deadlineNanos, undeleted));
   }
 
   /** Asks the servers that have counted any copies, and calls back before the deadline. */

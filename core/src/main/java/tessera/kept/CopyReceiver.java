@@ -1,7 +1,11 @@
 package tessera.kept;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -20,6 +24,9 @@ import tessera.runtime.Clock;
  */
 public final class CopyReceiver {
   private static final int MAX_TRANSFERS = 16;
+
+  /** An offer lacks the size of the history, so a copy that is too large is found out late. */
+  private static final long RESPITE_NANOS = MINUTES.toNanos(10);
 
   private final class Transfer {
     final String id;
@@ -47,6 +54,7 @@ public final class CopyReceiver {
   private final Archive archive;
   private final Clock clock;
   private final Map<String, Transfer> transfers = new HashMap<>();
+  private final Set<String> tooLarge = new HashSet<>();
 
   public CopyReceiver(
       KeptCopies copies, SetAsideCopies setAside, Log log, Archive archive, Clock clock) {
@@ -70,6 +78,7 @@ public final class CopyReceiver {
     if (copies.knows(name) || transfers.containsKey(name)) {
       return new Answer.Created(false);
     } else if (transfers.size() >= MAX_TRANSFERS
+        || tooLarge.contains(name)
         || log.isExhausted()
         || !archive.affords(offer.bytes())) {
       return noRoomFor(name);
@@ -97,6 +106,9 @@ public final class CopyReceiver {
     } else if (log.isDiskFull() || !archive.affords(piece.bytes().length)) {
       // This server's own boards need the rest of its disk.
       transfer.abandon();
+      String name = piece.board();
+      tooLarge.add(name);
+      clock.timer(() -> tooLarge.remove(name)).setAfter(RESPITE_NANOS);
       answer.accept(noRoomFor(piece.board()));
     } else if (!log.hasRoom() || !log.reserve(piece.bytes().length)) {
       answer.accept(noRoomFor(piece.board()));

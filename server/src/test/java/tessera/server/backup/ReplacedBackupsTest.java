@@ -1,14 +1,18 @@
 package tessera.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.BoardSpec;
@@ -58,6 +62,35 @@ final class ReplacedBackupsTest {
 
     assertThat(prune(RETAIN_DAYS - 1, false)).hasSize(2);
     assertAllAreDropped(RETAIN_DAYS + 1);
+  }
+
+  /** The servers keep ten edits, and one is made between two backups. */
+  @Test
+  void ofBackupsWhoseHistoriesOverlapOnlyEnoughStayToHoldEachEdit() throws IOException {
+    var made = new ArrayList<byte[]>();
+    for (int seq = 10; seq <= 35; seq++) {
+      var edits = LongStream.rangeClosed(seq - 9, seq).mapToObj(ReplacedBackupsTest::edit);
+      made.add(backUp(seq, edits.toArray(HistoryItem[]::new)));
+      Files.setLastModifiedTime(file(), FileTime.from(seq, HOURS));
+      prune(0, false);
+    }
+
+    var kept = new ArrayList<byte[]>();
+    for (String path : prune(0, false).keySet()) {
+      kept.add(Files.readAllBytes(Path.of(path)));
+    }
+    assertThat(kept).containsExactlyInAnyOrder(made.get(0), made.get(10), made.get(20));
+    assertAllAreDropped(RETAIN_DAYS + 1);
+  }
+
+  @Test
+  void aBackupOfAnotherClusterStandsInForNone() throws IOException {
+    backUp(1, edit(1));
+    cluster++;
+    backUp(1, edit(1));
+    backUp(2, edit(2));
+
+    assertThat(prune(0, false)).hasSize(2);
   }
 
   @Test

@@ -82,6 +82,7 @@ final class RestoredHistoryTest {
     assertThat(historyAfter(70)).hasSize(EDITS - 70);
     assertThat(((Report.Fleet) ask(new Command.Status())).lostHistory())
         .containsExactly(new Report.Gap("north", 51, 70));
+    assertThat(backUp(UnaryOperator.identity()).manifest().boardsWithoutHistory()).isOne();
   }
 
   @ParameterizedTest
@@ -91,7 +92,7 @@ final class RestoredHistoryTest {
       cutHistory(server, server.equals(fleet.serverIds().get(roomy)) ? 80 : 30);
     }
 
-    restore(backUp(UnaryOperator.identity()), false);
+    assertThat(restore(backUp(UnaryOperator.identity()), false).withoutHistory()).isZero();
 
     assertThat(historyAfter(EDITS / 2)).hasSize(EDITS / 2);
   }
@@ -217,7 +218,8 @@ final class RestoredHistoryTest {
     editAsNewClient("next");
     fleet.runFor(Duration.ofMinutes(1));
 
-    assertThat(restore(backUp(UnaryOperator.identity()), false).withoutHistory()).isZero();
+    assertThat(((Report.Fleet) ask(new Command.Status())).lostHistory()).isNotEmpty();
+    assertThat(restore(backUp(UnaryOperator.identity()), false).withoutHistory()).isOne();
 
     assertThat(ask(new Request.History("north", after, 2)))
         .isInstanceOfSatisfying(
