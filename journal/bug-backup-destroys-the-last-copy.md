@@ -21,7 +21,7 @@ The search for a gap's end took doubling steps, and so could step over any stret
 - A 410 says where its gap ends, and the forwarder returns the earliest end that any replica names. The search remains for when a replica is silent, and its result never counts as whole.
 - A restore that finds a board open reads the backup's last edit from it.
 
-We did not have the servers tell lost edits from expired ones, because a cluster that was restored without its history does not know of any loss.
+We do not rely on the servers to tell lost edits from expired ones, because a cluster that was restored without its history does not know of any loss.
 Nor do we list a written-off board as missing, because `FILE` would then grow stale for all other boards.
 
 ## Tests
@@ -30,10 +30,10 @@ Nor do we list a written-off board as missing, because `FILE` would then grow st
 
 ## Cost
 
-A backup reads its file once more, and each file that it has replaced. Those take room while they stay: if the servers cut their history for lack of room, each backup leaves one until its edits expire.
+A backup reads its file once more, and each file that it has replaced. Those take room while they stay: if the servers cut their history for lack of room, [enough files stay](bug-replaced-backups-pile-up.md) to hold each edit until it expires.
 A file of another cluster, or with a kept copy that is gone, stays until the operator deletes it.
 
 ## What is left
 
-`withoutHistory` counts what a backup could not get from the cluster, and not what the cluster had lost. A restore does not notice history that small disks cut afterwards.
+A restore does not notice history that small disks cut afterwards.
 Of two overlapping backups, the older may end up as `FILE`, with the newer beside it.
