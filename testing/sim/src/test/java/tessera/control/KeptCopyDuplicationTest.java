@@ -233,9 +233,6 @@ final class KeptCopyDuplicationTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the list of boards is refused while a copy is unread",
-      withExceptions = Violation.class)
   void aCopyThatCannotBeReadDoesNotKeepTheBoardsFromABackup() {
     loseEdits(FleetLayout.of(9));
     fleet.restart(D);
