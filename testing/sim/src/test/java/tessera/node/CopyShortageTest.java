@@ -38,14 +38,14 @@ final class CopyShortageTest {
     fleet.network().narrow(D, 20_000_000);
 
     CopyRoom.Claim others = leaveRoom(fleet, D, 10_000_000);
-    assertThat(cut(fleet, D, boards)).isInstanceOf(Answer.Cut.class);
+    assertThat(largeCut(fleet, boards)).isInstanceOf(Answer.Cut.class);
 
     others.release();
     others = leaveRoom(fleet, D, 4_000_000);
-    assertOverloaded(cut(fleet, D, boards));
+    assertOverloaded(largeCut(fleet, boards));
 
     others.release();
-    assertThat(cut(fleet, D, boards)).isInstanceOf(Answer.Cut.class);
+    assertThat(largeCut(fleet, boards)).isInstanceOf(Answer.Cut.class);
   }
 
   @ParameterizedTest
@@ -109,6 +109,11 @@ final class CopyShortageTest {
 
   private static Answer cut(SimulatedFleet fleet, ServerId via, SimulatedBoard... boards) {
     return answerTo(fleet, readerOn(fleet, via).readCut(boards));
+  }
+
+  /** Has the API's default timeout, since the narrow link alone can take a second. */
+  private static Answer largeCut(SimulatedFleet fleet, SimulatedBoard... boards) {
+    return answerTo(fleet, readerOn(fleet, D).withTimeout(ofSeconds(5)).readCut(boards));
   }
 
   private static SimulatedClient readerOn(SimulatedFleet fleet, ServerId via) {
