@@ -27,3 +27,7 @@ One read of each such board. More edits end `unknown` after a history was cut fo
 ## What is left
 
 A client without a store does not read first, since a feed would load every board that it writes. If no edit from before is kept, its lost edit still ends `unknown`. `EditQueueTest` has a test that is expected to fail. The servers would have to tell a board's `seq` without its state. The rule of five minutes still rests on clocks.
+
+## The script that first showed it
+
+Its set-up no longer works: history now ages only by running time, and its tab closed during the new first read. A tester made a copy with the same checks, in which the nine days also pass on the monotonic clock, the servers are killed instead of stopped, and the network slows down only when the move is sent. That copy has not passed yet.
