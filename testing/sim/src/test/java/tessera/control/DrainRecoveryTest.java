@@ -8,7 +8,6 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -85,18 +84,15 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
   @Test
   @ExpectedToFail(value = "it is ordered again only for 5 s", withExceptions = Violation.class)
   void aDrainThatMustWaitForAServerOutlivesALossOfTheDirectory() {
-    // It is lost about half the time, when the directory learns first that D and E are down.
-    for (int round = 0; round < 16; round++) {
-      loseTheDirectoryAfterADrain(Duration.ofMillis(137L * round));
-    }
-  }
-
-  private void loseTheDirectoryAfterADrain(Duration delay) {
     beginUnchecked(FleetLayout.of(6));
-    fleet.runFor(delay);
     fleet.createBoard("north", D, E, F);
     fleet.runFor(NOTICED);
+    // The last that C knows of D and E is that they are down.
+    fleet.crash(D, E);
+    fleet.runFor(AGES);
     fleet.crash(C);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
     order(new Command.Drain(F), A);
     fleet.crash(D, E);
     fleet.runFor(NOTICED);

@@ -281,15 +281,18 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     part();
     LOST.forEach(fleet::resume);
     fleet.runFor(Duration.ofMillis(800));
-    submit("first", G, east, north);
+    var first = submit("first", G, east, north);
     edit("plain", G, east);
     fleet.runFor(NOTICED);
+    assertThat(first.isConfirmed()).isFalse();
     assertThat(north.on(D).replica().holds()).hasSize(2);
 
     meet();
 
     assertThat(boardsWith("plain")).containsExactly("east");
-    assertThat(boardsWith("first")).containsExactly("east", "north");
+    // It was unconfirmed when the sides met, so it may be redone or not.
+    assertThat(boardsWith("first")).isIn(List.of(), List.of("east", "north"));
+    assertThat(first.isConfirmed() && boardsWith("first").isEmpty()).isFalse();
   }
 
   @Test
