@@ -175,7 +175,19 @@ final class JournalReplicator implements Links.Receiver, AuditCopies {
 
   @Override
   public boolean arePassedOn() {
-    return isOpen && !isCutOff() && areCopied(lengths(), server -> false);
+    Map<Long, Long> lengths = lengths();
+    return isOpen
+        && !isCutOff()
+        && areCopied(lengths, server -> false)
+        && lengths.entrySet().stream().noneMatch(it -> isOnlyHere(it.getKey(), it.getValue()));
+  }
+
+  /** A silent server is passed over for the next one, but all of them may be silent. */
+  private boolean isOnlyHere(long journal, long length) {
+    return length > 0
+        && isPassedOnFromHere(journal)
+        && !placement.candidates().isEmpty()
+        && placement.candidates().stream().allMatch(it -> peerOf(it.id()).isOwed(journal, length));
   }
 
   private Map<Long, Long> lengths() {

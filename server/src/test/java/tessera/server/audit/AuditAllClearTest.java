@@ -2,6 +2,7 @@ package tessera.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,19 @@ class AuditAllClearTest {
     cluster.network.runUntil(author.log.copies()::arePassedOn, 30_000);
 
     assertThat(cluster.holdersOf("board-" + (ACTIONS - 1))).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void recordsThatNoNeighbourCanStoreAreNotPassedOn() throws IOException {
+    cluster.network.runMillis(10); // They open their disks.
+    cluster.servers.get("b").failDisk();
+    cluster.servers.get("c").failDisk();
+    cluster.network.runMillis(10_000);
+    assertThat(author.log.copies().arePassedOn()).isFalse();
+
+    Server roomy = cluster.startEmpty("d");
+    cluster.network.runUntil(author.log.copies()::arePassedOn, 30_000);
+    assertThat(roomy.requestedTargets()).hasSize(ACTIONS);
   }
 
   @Test
