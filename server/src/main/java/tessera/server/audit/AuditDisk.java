@@ -39,7 +39,9 @@ public final class AuditDisk {
                 !node.directory().positions().stream().allMatch(it -> it.hasRoom() || it.isDown()),
             () ->
                 Stream.ofNullable(node.directory().position(name))
-                    .anyMatch(it -> it.isActive() && it.isDown()));
+                    .anyMatch(it -> it.isActive() && it.isDown()),
+            stack.liveness()::monitor,
+            stack.liveness()::release);
     var log = new ReplicatedAuditLog(node.self(), store, fleet, stack.links(), stack.clock());
     node.useAuditCopies(log.copies());
     return log;

@@ -21,6 +21,10 @@ final class JournalRefill {
   private final Consumer<ServerId> ask;
   private final Clock.Timer timer;
   private final Set<ServerId> finished = new HashSet<>();
+
+  /** Only a server that is monitored is ever suspected. */
+  private List<ServerId> monitored = List.of();
+
   private Runnable listener = () -> {};
   private boolean hasBegun;
   private boolean isDone;
@@ -52,16 +56,25 @@ final class JournalRefill {
     if (fleet.isListedAsDown().getAsBoolean()) {
       return; // Nobody would think of sending it anything.
     }
-    List<ServerId> awaited =
+    List<ServerId> unfinished =
         fleet.placement().get().candidates().stream()
             .map(ServerEntry::id)
-            .filter(server -> !finished.contains(server) && !fleet.isSuspected().test(server))
+            .filter(server -> !finished.contains(server))
             .toList();
+    monitorOnly(unfinished);
+    List<ServerId> awaited = unfinished.stream().filter(fleet.isSuspected().negate()).toList();
     awaited.forEach(ask);
     if (awaited.isEmpty()) {
       isDone = true;
       timer.cancel();
+      monitorOnly(List.of());
       listener.run();
     }
+  }
+
+  private void monitorOnly(List<ServerId> servers) {
+    servers.stream().filter(it -> !monitored.contains(it)).forEach(fleet.monitor());
+    monitored.stream().filter(it -> !servers.contains(it)).forEach(fleet.release());
+    monitored = servers;
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,13 +36,16 @@ final class JournalReplicator implements Links.Receiver, AuditCopies {
    *
    * @param isAlone whether this server is all of the directory, as a sole survivor is
    * @param isListedAsDown whether the directory has yet to hear that this server is back
+   * @param monitor has the failure detector watch a server, until that is released
    */
   record Fleet(
       Supplier<CopyPlacement> placement,
       Predicate<ServerId> isSuspected,
       BooleanSupplier isAlone,
       BooleanSupplier isAnyDiskFull,
-      BooleanSupplier isListedAsDown) {}
+      BooleanSupplier isListedAsDown,
+      Consumer<ServerId> monitor,
+      Consumer<ServerId> release) {}
 
   /** Is told how many bytes of this server's own journal are synced. */
   interface Progress {

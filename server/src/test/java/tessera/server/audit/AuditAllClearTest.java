@@ -1,5 +1,6 @@
 package tessera.server.audit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -49,8 +50,8 @@ class AuditAllClearTest {
   @Test
   void recordsThatNoNeighbourCanStoreAreNotPassedOn() throws IOException {
     cluster.network.runMillis(10); // They open their disks.
-    cluster.servers.get("b").failDisk();
-    cluster.servers.get("c").failDisk();
+    requireNonNull(cluster.servers.get("b")).failDisk();
+    requireNonNull(cluster.servers.get("c")).failDisk();
     cluster.network.runMillis(10_000);
     assertThat(author.log.copies().arePassedOn()).isFalse();
 
@@ -65,6 +66,18 @@ class AuditAllClearTest {
     refill("b").failReadsOf(author);
 
     assertThat(refill("c").requestedTargets()).hasSize(ACTIONS);
+  }
+
+  @Test
+  void aNeighbourThatANewServerHasNeverReachedDoesNotKeepItWaiting() {
+    Server away = requireNonNull(cluster.servers.get("b"));
+    Server added = cluster.startEmpty("d");
+    cluster.network.blocked = datagram -> datagram.isFrom(away.process);
+    added.unreachable.add(away.process.id);
+
+    cluster.network.runUntil(() -> added.log.copies().areRefilled(() -> {}), 30_000);
+
+    assertThat(added.monitored).isEmpty();
   }
 
   private Server refill(String name) {

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
+import tessera.base.ServerId;
 import tessera.directory.ServerEntry;
 import tessera.io.FileSync;
 import tessera.link.TestNetwork;
@@ -42,6 +43,11 @@ final class AuditCluster {
     /** The targets of the actions that the audit log has let start. */
     final List<String> started = new ArrayList<>();
 
+    /** It suspects the servers that are in both lists. */
+    final List<ServerId> monitored = new ArrayList<>();
+
+    final List<ServerId> unreachable = new ArrayList<>();
+
     final List<Answer> answers = new ArrayList<>();
 
     /** What the server was told to stop for. */
@@ -58,7 +64,13 @@ final class AuditCluster {
       var store = new JournalStore(files, later, later, process.clock);
       var fleet =
           new JournalReplicator.Fleet(
-              () -> placementFor(name), server -> false, () -> false, () -> false, () -> false);
+              () -> placementFor(name),
+              server -> monitored.contains(server) && unreachable.contains(server),
+              () -> false,
+              () -> false,
+              () -> false,
+              monitored::add,
+              monitored::remove);
       this.log = new ReplicatedAuditLog(process.member, store, fleet, process.links, process.clock);
     }
 
