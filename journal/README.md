@@ -706,6 +706,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A server was ready while it refused every user](bug-ready-without-the-providers-keys.md)
 - [Sectors that recovered stayed lost](bug-recovered-sectors-stay-lost.md)
 - [Three guards took an error or a stranger's file for an answer](bug-an-error-of-stat-stops-the-server.md)
+- [History was missing after a whole unreadable file had recovered](bug-history-after-a-whole-bad-file.md)
 - [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
 - [A late copy of a rejected edit was applied after a loss](bug-rejected-edit-is-applied-after-a-loss.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)

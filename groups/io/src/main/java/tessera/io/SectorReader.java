@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,9 +25,9 @@ import org.slf4j.LoggerFactory;
  * storage fails on all of them together and loses nothing.
  *
  * <p>A sector counts as bad only if it fails every try for ten seconds, although the device gives
- * another sector of its file, or else of another segment, past the page cache. A large area must
- * stay the same for over a minute. Any other failure is thrown after ten seconds. Even a bad sector
- * may recover, which {@link tessera.runtime.LogImages} allows for. Any thread may read.
+ * another sector of its file past the page cache. A large area must stay the same for over a
+ * minute. Any other failure is thrown after ten seconds. Even a bad sector may recover, which
+ * {@link tessera.runtime.LogImages} allows for. Any thread may read.
  */
 final class SectorReader {
   private static final Logger LOG = LoggerFactory.getLogger(SectorReader.class);
@@ -81,7 +80,6 @@ final class SectorReader {
   private final Path path;
   private final Source file;
   private final int size;
-  private final BooleanSupplier isAnotherFileGiven;
 
   /** The bad sectors that no read has succeeded on since. */
   private final Set<Integer> bad = new ConcurrentSkipListSet<>();
@@ -89,12 +87,6 @@ final class SectorReader {
   private final Set<Integer> everBad = new ConcurrentSkipListSet<>();
 
   SectorReader(Path path, Source file, int size) {
-    this(path, file, size, () -> false);
-  }
-
-  /** The test stands in for another sector if all of this file fails. */
-  SectorReader(Path path, Source file, int size, BooleanSupplier isAnotherFileGiven) {
-    this.isAnotherFileGiven = isAnotherFileGiven;
     this.path = path;
     this.file = file;
     this.size = size;
@@ -180,8 +172,8 @@ final class SectorReader {
     List<Integer> suspects = failingSectors();
     int count = suspects.size();
     boolean isArea = count > fewSectors();
-    boolean isWholeFile = isArea && (long) count * SECTOR_BYTES >= size;
-    boolean isOutage = isArea && !file.canReadPastCache(path);
+    boolean isOutage =
+        isArea && ((long) count * SECTOR_BYTES >= size || !file.canReadPastCache(path));
     for (long millis = FIRST_PAUSE_MILLIS;
         millis <= (isArea && !isOutage ? LAST_PAUSE_FOR_AREA_MILLIS : LAST_PAUSE_MILLIS);
         millis *= 2) {
@@ -189,9 +181,7 @@ final class SectorReader {
       if (canRead(sector, SECTOR_BYTES)) {
         return;
       }
-      isOutage =
-          isOutage
-              || (isWholeFile ? !isAnotherFileGiven.getAsBoolean() : isRestOnlyCached(suspects));
+      isOutage = isOutage || isRestOnlyCached(suspects);
       suspects = isOutage ? List.of() : stillFailing(suspects);
       isOutage |= isArea && suspects.size() < count;
     }

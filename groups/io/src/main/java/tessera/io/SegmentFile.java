@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Disk;
 
@@ -58,14 +57,13 @@ final class SegmentFile implements Closeable {
       FileIdentity identity,
       FileChannel channel,
       SectorReader.Source source,
-      BooleanSupplier isAnotherFileGiven,
       int size,
       int blankFrom)
       throws IOException {
     this.channel = channel;
     this.identity = identity;
     this.size = size;
-    this.reader = new SectorReader(identity.path(), source, size, isAnotherFileGiven);
+    this.reader = new SectorReader(identity.path(), source, size);
     int sampled = Math.min(SAMPLE_BYTES, size);
     // A new file is not read, so that the log can grow while reads fail.
     this.first =
