@@ -334,11 +334,17 @@ system as it is now, and explains its terms.
 - [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md).
 - [What the fixes after `4ee577bd` cost](cost-of-format-12.md).
 - [Independent tests of `8b800b59` and the fixes since](independent-tests-of-8b800b59.md).
+- [Independent tests of `d3d4c27b` and the fixes since](independent-tests-of-d3d4c27b.md).
 
 ## Bugs
 
-Reviews of `c04ea8f6`, `4ee577bd` and `8b800b59` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
+Reviews of `c04ea8f6`, `4ee577bd`, `8b800b59` and `d3d4c27b` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
 which test shows it, and what the fix cost.
+
+### Not fixed
+
+- [The dry run of an adoption can omit a kept copy](bug-adoption-omits-a-kept-copy.md)
+- [History was missing after a whole unreadable file had recovered](bug-history-after-a-whole-bad-file.md)
 
 ### Fixed, except for a known issue
 
@@ -351,8 +357,6 @@ Each leaves a case that is among [the known issues](../docs/known-issues.md#know
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
 - [A kept copy was on one disk, and no drain moved it](bug-kept-copy-on-one-disk.md)
 - [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
-- [An orphan dropped the history that it had not imported](bug-orphan-drops-its-import.md)
-- [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
 - [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
 - [A kept copy that had just been listed was forgotten when its server died](bug-shown-copy-is-forgotten.md)
@@ -402,6 +406,10 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A server that returned empty after it was replaced was ready too early](bug-a-replaced-server-is-ready-early.md)
 - [A restart renewed each subject's ration of audit records](bug-a-restart-renews-the-ration.md)
 - [A backup destroyed the file that had the last copy](bug-backup-destroys-the-last-copy.md)
+- [The duplicate of a kept copy made its receivers cut their own history](bug-duplicate-cuts-history.md)
+- [Replaced backups piled up while the servers cut their history](bug-replaced-backups-pile-up.md)
+- [One kept copy that was unreadable or deleted failed a whole backup](bug-kept-copy-fails-backups.md)
+- [A backup called a history whole although the cluster had lost a part](bug-backup-hides-lost-history.md)
 - [An abandoned upload of history was served under wrong seqs](bug-abandoned-upload-under-wrong-seqs.md)
 - [Before finalizing, every deletion left kept copies](bug-deferred-seal-leaves-kept-copies.md)
 - [`ok-to-stop` did not claim a process that had just started](bug-stop-claim-misses-a-new-process.md)
@@ -422,6 +430,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [Replacing disks in turn erased most of a large audit log](bug-all-clears-ignore-the-audit-log.md)
 - [An action started with its audit record on one disk](bug-an-audit-record-on-one-disk.md)
 - [An import dropped the history that it had not yet imported](bug-an-import-gives-up-history.md)
+- [An orphan dropped the history that it had not imported](bug-orphan-drops-its-import.md)
 - [A server that a board had outgrown could not be drained](bug-an-outgrown-server-is-never-drained.md)
 - [A history file with an unreadable index was never freed](bug-an-unreadable-pack-is-never-freed.md)
 - [An app found no resources in its own jar](bug-app-finds-no-resources.md)
@@ -706,10 +715,10 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A server was ready while it refused every user](bug-ready-without-the-providers-keys.md)
 - [Sectors that recovered stayed lost](bug-recovered-sectors-stay-lost.md)
 - [Three guards took an error or a stranger's file for an answer](bug-an-error-of-stat-stops-the-server.md)
-- [History was missing after a whole unreadable file had recovered](bug-history-after-a-whole-bad-file.md)
 - [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
 - [A late copy of a rejected edit was applied after a loss](bug-rejected-edit-is-applied-after-a-loss.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
+- [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [`server remove` gave the all-clear for a server that never answered](bug-remove-clears-a-silent-server.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)

@@ -48,7 +48,7 @@ Each tester tried to break one area, read its changed tests, and then fixed what
 ### The log and the all-clears
 
 Full disks with 6,000 edits and about 90 kills lost nothing. No mixed cluster was run. In the simulator, one fix let a wrong state win after 30 s, and [was undone](views-that-never-install.md#what-is-left). Two faults of the waits for the audit log are fixed.
-[History was once missing after a whole segment had recovered](bug-history-after-a-bad-segment.md), which is open. The new mode of `LogModelTest` is looser about damage and history than its others.
+[History was once missing after a whole segment had recovered](bug-history-after-a-whole-bad-file.md). A server now refuses such a start again, and the loss is open. The new mode of `LogModelTest` is looser about damage and history than its others.
 
 ### Small heaps and the replay of holds
 
