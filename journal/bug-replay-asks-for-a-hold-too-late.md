@@ -25,3 +25,12 @@ Two further replays for each such part, once. Apps that keep the contract pay no
 ## Test
 
 `HoldGrantedOnceTest`. Three of its four cases fail without the fix; a rejected open hold was already tolerated.
+
+## The attempt to break it
+
+A tester's app took its lock before it threw. The search made all its tries on one state, which the first throw spoilt, and real servers lost the board again.
+If the search fails, `Replay` now moves the hold back one step at a time, each on a new state. That costs a replay for each step (`aHoldThatThrowsInAnEarlierStateDoesNotSpoilTheSearch`).
+
+## What is left
+
+A hold whose effect depends on the state at its grant breaks the contract. It is granted again at its commit, gives another hash, and so loses the state. Mending that needs the first option above, which has not been tried.

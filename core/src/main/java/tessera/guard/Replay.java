@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.app.App;
@@ -38,6 +39,8 @@ final class Replay {
   /** For each step whose hold is taken early, the step before which that happens. */
   private final Map<Integer, Integer> heldFrom = new TreeMap<>();
 
+  private boolean hasSearched;
+
   /** The caller may add to the steps between two builds. */
   Replay(byte[] baseJson, List<Step> steps) {
     this.baseJson = baseJson;
@@ -46,13 +49,33 @@ final class Replay {
 
   /** Throws whatever the app throws. */
   State build(App app) {
+    try {
+      return build(app, step -> holdEarlier(app, step));
+    } catch (Throwable thrown) {
+      if (!hasSearched) {
+        throw thrown;
+      }
+      // A try may have spoilt the state for the later ones, so each now gets its own.
+      heldFrom.clear();
+      return build(app, this::holdOneStepEarlier);
+    }
+  }
+
+  private State build(App app, IntConsumer moveHold) {
     while (true) {
       try {
         return run(app, steps.size(), (state, next) -> {});
       } catch (NotGranted refusal) {
-        holdEarlier(app, refusal.step);
+        hasSearched = true;
+        moveHold.accept(refusal.step);
       }
     }
+  }
+
+  private void holdOneStepEarlier(int step) {
+    int refusedAt = heldFrom.getOrDefault(step, step);
+    AppResultValidator.require(refusedAt > 0, "what was held once is held again");
+    heldFrom.put(step, refusedAt - 1);
   }
 
   private void holdEarlier(App app, int step) {

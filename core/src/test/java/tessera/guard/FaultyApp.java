@@ -21,6 +21,9 @@ final class FaultyApp implements App {
   static final String HOLDS_THROW = "holds throw";
   static final String HOLDS_ARE_REJECTED = "holds are rejected";
 
+  /** A held part with this word brings back the word that the state had at the grant. */
+  static final String AS_AT_THE_GRANT = "as at the grant";
+
   int restores;
   int writes;
   boolean isAmnesiac;
@@ -102,7 +105,7 @@ final class FaultyApp implements App {
         @Override
         public void apply(long seq) {
           holds--;
-          word = next;
+          word = next.equals(AS_AT_THE_GRANT) ? before : next;
           failIf("ever", failIf("commit", next));
         }
 

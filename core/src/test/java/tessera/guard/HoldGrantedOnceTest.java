@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.guard.FaultyApp.json;
 import static tessera.guard.FaultyApp.wordIn;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.app.Hold;
 
 /** An app grants a hold, and edits then lead to a state in which it would not grant it again. */
@@ -39,6 +41,31 @@ class HoldGrantedOnceTest {
     assertThat(wordIn(state.toJson())).isEqualTo(closed);
     hold.apply(++seq);
     assertThat(wordIn(app.restore(state.snapshot()).toJson())).isEqualTo("part");
+  }
+
+  @Test
+  void aHoldThatThrowsInAnEarlierStateDoesNotSpoilTheSearch() {
+    state.apply(json(FaultyApp.HOLDS_THROW), ++seq);
+    state.apply(json("alone"), ++seq);
+    holdAndThen("part", FaultyApp.HOLDS_THROW).apply(++seq);
+
+    failAnEdit();
+
+    assertThat(wordIn(state.toJson())).isEqualTo("part");
+    assertThat(wordIn(app.restore(state.snapshot()).toJson())).isEqualTo("part");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the replay log does not say when a hold was granted",
+      withExceptions = AssertionError.class)
+  void aPartWhoseEffectDependsOnTheStateAtItsGrantIsReplayed() {
+    holdAndThen(FaultyApp.AS_AT_THE_GRANT, "later").apply(++seq);
+    var before = state.hash();
+
+    failAnEdit();
+
+    assertThat(state.hash()).isEqualTo(before);
   }
 
   private Hold holdAndThen(String part, String closed) {
