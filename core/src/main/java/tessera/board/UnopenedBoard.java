@@ -16,15 +16,12 @@ final class UnopenedBoard {
   /** The directory never waits, since only it can make room. */
   private static final int DIRECTORY_GROUP = 0;
 
-  // Generous figures for the heap that JSON takes once it is parsed.
-  private static final int BYTES_PER_VALUE = 256;
-  private static final int BYTES_PER_CHARACTER = 2;
-
   private final Board board;
   private final BoardResources resources;
   private boolean isWaiting;
   private String name = "";
   private long seq;
+  private long openingBytes;
 
   UnopenedBoard(Board board, BoardResources resources) {
     this.board = board;
@@ -50,14 +47,17 @@ final class UnopenedBoard {
       return 0;
     }
     // The exact size is known only by building the state, for which the heap may be too small.
-    long bytes = roughBytesOf(checkpoint);
-    if (bytes <= memory.roomBelowCeiling()) {
+    long bytes = CheckpointSize.roughBytesOf(checkpoint);
+    openingBytes = bytes;
+    long onOtherLanes = memory.addOpening(bytes) - bytes;
+    if (bytes + onOtherLanes <= memory.roomBelowCeiling()) {
       bytes = board.memoryForSnapshot(checkpoint) + memory.roomKeptAtOpening();
     }
-    if (board.hasMemoryFor(bytes)) {
+    if (board.hasMemoryFor(bytes + onOtherLanes)) {
       close();
       return 0;
     }
+    releaseRoom();
     if (!isWaiting) {
       beginToWait(new Decoder(checkpoint));
     }
@@ -82,12 +82,10 @@ final class UnopenedBoard {
     LOG.warn("board {} is not opened here until the heap has room for it", name);
   }
 
-  private static long roughBytesOf(byte[] json) {
-    long values = 0;
-    for (byte each : json) {
-      values += each == ',' || each == '[' || each == '{' ? 1 : 0;
-    }
-    return BYTES_PER_VALUE * values + (long) BYTES_PER_CHARACTER * json.length;
+  /** Gives back the room for building the state, which now counts as any other, or was not built. */
+  void releaseRoom() {
+    resources.memory().addOpening(-openingBytes);
+    openingBytes = 0;
   }
 
   void close() {

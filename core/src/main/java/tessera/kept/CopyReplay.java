@@ -15,6 +15,7 @@ import tessera.api.Request;
 import tessera.app.App;
 import tessera.app.State;
 import tessera.board.BackupReader;
+import tessera.board.CheckpointSize;
 import tessera.board.Salvage;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardRefusals;
@@ -46,6 +47,9 @@ final class CopyReplay {
 
   private long logBytes;
 
+  /** What the checkpoint may take once decoded. That is too rough to refuse a copy by. */
+  private long undecodedBytes;
+
   // The first is set until the pass ends, and then either the summary or the failure.
   private @Nullable Salvage salvage;
   private @Nullable CopySummary summary;
@@ -70,7 +74,7 @@ final class CopyReplay {
   }
 
   long heapBytes() {
-    return salvage == null ? 0 : salvage.heapBytes();
+    return salvage == null ? 0 : Math.max(salvage.heapBytes(), undecodedBytes);
   }
 
   /** Goes one step further, towards the answer to a request that it {@link #mayServe}. */
@@ -85,6 +89,10 @@ final class CopyReplay {
       } else if (step instanceof SetAsideCursor.Piece piece) {
         logBytes += piece.bytes().length;
         open.reader().accept(piece.bytes(), piece.isOfCheckpoint());
+        undecodedBytes =
+            open.machine() == null && piece.isOfCheckpoint()
+                ? undecodedBytes + CheckpointSize.roughBytesOf(piece.bytes())
+                : 0;
         return;
       } else if (step instanceof SetAsideCursor.End end) {
         finish(open, end.isWhole());

@@ -106,7 +106,9 @@ final class LocalReplicaHandler {
 
   private @Nullable Answer refusalBy(Board board, Request request) {
     board.group().onWanted();
-    if (!(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
+    if (board.isUnopened()) {
+      return RoutingRefusals.catchingUp(self + " has the board on its disk, but no memory to open it");
+    } else if (!(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
       return noCopy();
     }
     return board.group().isLeaving()

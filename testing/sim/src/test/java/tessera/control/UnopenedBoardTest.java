@@ -8,11 +8,14 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -87,6 +90,52 @@ final class UnopenedBoardTest {
     restartWith(LARGE_BYTES, D);
     fleet.ask(loss, A);
     fleet.runUntil(fleet.planner("ines").via(D).submit(large, Ops.cancel("c899"))::isConfirmed);
+  }
+
+  @Test
+  void aBoardIsNotOpenedInRoomThatAnotherLaneIsFilling() {
+    fleet = fleetWith(2);
+    List<SimulatedBoard> boards =
+        List.of("a", "b", "c", "d", "e", "f").stream().map(name -> boardOf(name, 110)).toList();
+    restartWith(SMALL_BYTES, D);
+    SimulatedBoard waiting = boards.stream().filter(it -> !isOpen(it)).findFirst().orElseThrow();
+    // Simulated lanes never run at once, so this stands for one that is building a state.
+    var opening = fleet.server(D).node(1).boards().heap().exactCount("opening boards");
+    opening.add(SMALL_BYTES);
+
+    boards.stream()
+        .filter(other -> !other.equals(waiting))
+        .forEach(other -> fleet.runUntil(fleet.requestDeletion(other, A)::isFinal));
+    fleet.runFor(ofSeconds(20));
+    assertThat(isOpen(waiting)).isFalse();
+
+    opening.add(-SMALL_BYTES);
+    fleet.runUntil(() -> isOpen(waiting));
+  }
+
+  @Test
+  void aRefusalDoesNotDenyTheCopy() {
+    boardOf("large", 900);
+    restartWith(SMALL_BYTES, D, E, F);
+
+    var read = fleet.planner("ines").send(new Request.Read("large", OptionalLong.empty()), A);
+    fleet.runFor(ofSeconds(30));
+
+    assertThat(read.answers()).asString().contains("no memory to open");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a deletion needs a majority that has the board's state",
+      withExceptions = AssertionError.class)
+  void aBoardThatNoServerCanOpenIsDeleted() {
+    SimulatedBoard large = boardOf("large", 900);
+    restartWith(SMALL_BYTES, D, E, F);
+
+    fleet.requestDeletion(large, A);
+    fleet.runFor(ofSeconds(60));
+
+    assertThat(fleet.server(D).node(0).boards().all()).noneMatch(it -> it.name().equals("large"));
   }
 
   private static boolean isOpen(SimulatedBoard board) {
