@@ -747,6 +747,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A restart during `accept-loss` needed a second command](bug-restart-during-accept-loss.md)
 - [A restart during the import of an old log erased history](bug-restart-during-import-erases-history.md)
 - [A server that was restarted with a much smaller heap ran out of memory](bug-restart-with-a-smaller-heap.md)
+- [A server whose boards had outgrown its heap ran out of memory](bug-lanes-decode-checkpoints-in-the-same-room.md)
 - [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
 - [A restore forgot how long history is kept](bug-restore-forgets-retention.md)
 - [A restore left a cluster whose boards were all deleted unable to make any](bug-restore-into-an-emptied-cluster.md)
