@@ -82,7 +82,9 @@ final class UnopenedBoard {
     LOG.warn("board {} is not opened here until the heap has room for it", name);
   }
 
-  /** Gives back the room for building the state, which now counts as any other, or was not built. */
+  /**
+   * Gives back the room for building the state, which now counts as any other, or was not built.
+   */
   void releaseRoom() {
     resources.memory().addOpening(-openingBytes);
     openingBytes = 0;

@@ -107,7 +107,8 @@ final class LocalReplicaHandler {
   private @Nullable Answer refusalBy(Board board, Request request) {
     board.group().onWanted();
     if (board.isUnopened()) {
-      return RoutingRefusals.catchingUp(self + " has the board on its disk, but no memory to open it");
+      return RoutingRefusals.catchingUp(
+          self + " has the board on its disk, but no memory to open it");
     } else if (!(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
       return noCopy();
     }
