@@ -28,7 +28,7 @@ Two further replays for each such part, once. Apps that keep the contract pay no
 
 ## The attempt to break it
 
-A tester's app took its lock before it threw. The search made all its tries on one state, which the first throw spoilt, and real servers lost the board again.
+A tester's app granted one hold at a time, and took its lock before it threw. Real servers lost its board again. The search makes all its tries on one state, where the first hold that it finds stays taken, and a throw can spoil the rest.
 If the search fails, `Replay` now moves the hold back one step at a time, each on a new state. That costs a replay for each step (`aHoldThatThrowsInAnEarlierStateDoesNotSpoilTheSearch`).
 
 ## What is left
