@@ -53,7 +53,7 @@ Full disks with 6,000 edits and about 90 kills lost nothing. No mixed cluster wa
 ### Small heaps and the replay of holds
 
 Boards that no server could open kept their states and histories through 240 MB of other edits and a crash. A drain and a loss held too. A mixed cluster held until the run was cut off in its last phase. Restores by heap and paced watches were only read.
-The replay still lost the board of an app with one hold at a time, and replays of kept copies overfilled an outgrown heap. A hold that works out its effect when it is granted loses the state, and a board that no server can open cannot be deleted. The last two are open.
+The replay still lost the board of an app with one hold at a time, and replays of kept copies overfilled an outgrown heap. Both are fixed. A hold that works out its effect when it is granted loses the state, and a board that no server can open cannot be deleted. The last two are open.
 
 ### Redone edits
 
@@ -69,6 +69,10 @@ Two changed tests were accepted although their times are longer: a renamed user'
 
 A kept copy of `4ee577bd` outlasted an upgrade, the way back and two wipes. One of 205 MB passed between heaps of 400 MB. Thousands of copies, several lanes and a deletion across two directories were not tested.
 Five faults are fixed: [a duplicate cut its receivers' history](bug-duplicate-cuts-history.md), [replaced backups piled up](bug-replaced-backups-pile-up.md), [an unreadable or a deleted copy failed a backup](bug-kept-copy-fails-backups.md), and [a backup hid lost history](bug-backup-hides-lost-history.md).
+
+### Vouches
+
+In the simulator, [a fix for a `vouch` without effect](bug-vouch-excuses-a-later-admission.md) (`b13ce593`) let a true `vouch` fork a board, because a peer announced a promise before it had synced it. The same test passed without that fix.
 
 ## Leads
 
