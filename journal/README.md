@@ -704,7 +704,6 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A power loss during the founding of a library's group stopped it for good](bug-power-loss-during-a-founding.md)
 - [A server at its limit of connections did not answer `/healthz`](bug-probe-at-the-limit-of-connections.md)
 - [A cut or a crash during a restart lost the proof of the disk](bug-proof-lost-in-its-handover.md)
-- [A newcomer that failed stopped a board that it was to repair](bug-newcomer-enlarges-the-majority.md)
 - [The watch of a quiet board ended at a proxy's idle timeout](bug-quiet-watch-ends-at-a-proxy.md)
 - [Read errors ended servers whose logs were growing](bug-read-errors-end-busy-servers.md)
 - [A passing read error erased the history, and a lasting one stopped it](bug-read-errors-erase-the-history.md)

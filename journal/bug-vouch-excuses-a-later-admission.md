@@ -32,10 +32,6 @@ Until then the bug remains for a restarted server that is vouched for beside a p
 
 ## Cost
 
-None for an edit.
-
-At first, a `vouch` had no effect if the server had died while it was being admitted, and too few of the peers in reach had heard of that proposal. A random seed later left the directory waiting after two true vouches, with a trace that fits this cause.
-A restarted member of a group without a quorum now raises its promise to those of the others (`SeekingPhase`). `inherited-proof.pml` already lets a peer promise a failed proposal at any later time. `VouchTest.itDoesSoEvenIfOnlyThatProcessHeardTheProposal` failed without it.
-A member that is still in its last view does not do so, and a second `vouch` may then be needed.
+None for an edit. If a server died while it was being admitted, and too few of the peers in reach heard of that proposal, its `vouch` has no effect, and the board needs another server or `accept-loss`.
 
 The number comes from the peers' statuses, which may name a promise that is not yet on their disks. Peers that are in a view change are left out for that reason. The model's promises are durable at once, so it does not cover a peer that leaves a view change and crashes before its sync has ended.

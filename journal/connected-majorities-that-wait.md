@@ -24,7 +24,11 @@ Keeping every delivered entry in memory until a second member has had its hash w
 
 ## A newcomer fails just after its admission, and the roster of two
 
-Both have since been fixed by [a swap in one change](bug-newcomer-enlarges-the-majority.md).
+A roster changes by one server at a time. Adding first gives a roster of four, in which the dead member and the newcomer are half. Removing first gives a roster of two, which is what a board does when its host [has lost a lane](hosts-and-lanes.md) and no other server can take it.
+
+One change that swaps the two servers would end both. It was known to lose an edit (`TWO_AT_ONCE`). It holds if a view that carries on an unfinished swap needs a quorum of reports from both rosters (`QUORUM_OF_BOTH`: 1.2 million states with two views and an edit, 2.7 million with three views, checking the promises but not the lemmas).
+
+That is not built. The newcomer would have to report while it is still a learner, whose trust and admissions the groups now discard on purpose, and `two-processes.pml` has no such swap yet. The planner and the simulator's checkers also rely on single steps.
 
 ## Each member reaches only its two neighbours
 

@@ -26,7 +26,7 @@ The price is that a token cannot carry load from one lane number to another. A r
 | Way | Result |
 | --- | --- |
 | Add the sibling first | One machine has two disks in a roster. Spin loses a confirmed entry (`SIBLINGS_TOGETHER`). |
-| Swap the two in one change | The two majorities need not meet. It was [built later](bug-newcomer-enlarges-the-majority.md), for a lane that is gone. |
+| Swap the two in one change | The two majorities need not meet (`TWO_AT_ONCE`). |
 | Remove first | A board of three has two members for a while, and then tolerates no failure and [no old disk](restart-beside-a-dead-server.md). |
 | Go through another host | Two ordinary moves. Chosen. |
 

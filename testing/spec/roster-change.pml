@@ -1,6 +1,5 @@
 /*
- * One group changing its roster, while disks go bad. A change adds a server or removes one, or with
- * -DSWAPS does both.
+ * One group changing its roster, a server at a time, while disks go bad.
  *
  * This leans on view-change.pml, which shows that Recheck makes reports simultaneous. Here a whole
  * change of view, from the proposal to the cut, is one step, and that makes room for more servers.
@@ -102,7 +101,6 @@ hidden short entry;
 
 #define my server[me]
 #define isJoint(n) (view[n].epoch > view[n].base)
-#define isSwap(n) (size(view[n].roster ^ view[n].former) > 1)
 
 /* ---- What is checked ------------------------------------------------------------------------- */
 
@@ -166,11 +164,10 @@ inline becomeSafe(n, upTo) {
   }
   safe = safe | upTo;
 
-  /* No earlier view can still finish a read round, for which its new roster alone is asked. A swap that
-   * was passed over may keep such a majority, but a view serves no read before it is delivered. */
+  /* No earlier view can still finish a read round, for which its new roster alone is asked. */
   for (i : 0 .. n - 1) {
     findFollowers(i);
-    readIsFresh = !isMajority(set, view[i].roster) || (isSwap(i) && !isPrefix(recordOf(i), safe));
+    readIsFresh = !isMajority(set, view[i].roster);
     lemma(readIsFresh)
   }
 }
@@ -301,11 +298,10 @@ inline join() {
 #define cutView view[lastViewOf(cut)]
 #define cutIsAhead (cutView.epoch > base)
 
-/* The majorities of a swap's two rosters need not meet, so whoever carries it on hears a quorum of each. */
-#ifdef FORMER_QUORUM_SUFFICES
-#define mayCarryOn true
+#ifdef QUORUM_OF_BOTH /* not built; see journal/connected-majorities-that-wait.md */
+#define mayCarryOn (!cutIsAhead || size(cutView.roster ^ judge) < 2 || isQuorum(reporters, cutView.roster))
 #else
-#define mayCarryOn (!cutIsAhead || !isSwap(lastViewOf(cut)) || isQuorum(reporters, cutView.roster))
+#define mayCarryOn true
 #endif
 
 inline chooseJudge() {
@@ -373,15 +369,6 @@ inline toggleAny() {
   roster = roster ^ only((hasProposed -> next : (next < FOUNDERS -> 0 : FOUNDERS)))
 }
 
-inline swapAny() {
-  toggleAny();
-  if
-  :: size(roster) < size(former) -> toggleAny()
-  :: else
-  fi;
-  roster = (size(roster) == size(former) && roster != former -> roster : 0)
-}
-
 inline chooseRoster() {
   former = rosterAt[base];
   if
@@ -402,8 +389,8 @@ inline chooseRoster() {
     if
     :: skip
     :: epoch++; toggleAny()
-#ifdef SWAPS
-    :: epoch++; swapAny()
+#ifdef TWO_AT_ONCE
+    :: epoch++; roster = roster ^ (only(0) | only(FOUNDERS))
 #endif
     fi
   fi

@@ -75,14 +75,12 @@ typedef View {
   unsigned roster : 5;
   unsigned former : 5;     /* another roster if the view is joint, or else the same */
   unsigned epoch : 3;
-  unsigned swappedIn : 3;  /* the view that first proposed the roster, if that was a swap */
   unsigned base : 3        /* the installed epoch that its coordinator knew */
 }
 
 Process process[PROCESSES];
 View view[VIEWS + 1];
 byte rosterAt[VIEWS + 1];  /* by epoch, the rosters that are installed */
-byte swappedAt[VIEWS + 1]; /* and their `swappedIn` */
 unsigned safe : 9;         /* all that anyone may have delivered or confirmed */
 unsigned installed : 3;
 unsigned views : 3;
@@ -98,7 +96,6 @@ hidden byte i, judgedIntact, judgedProven, supplanted, knowsAdmissions, set;
 hidden int cut, known, carriedOut;
 
 #define my process[me]
-#define isSwap(n) (size(view[n].roster ^ view[n].former) > 1)
 
 /* ---- What is checked ------------------------------------------------------------------------- */
 
@@ -136,8 +133,7 @@ inline becomeSafe(n, upTo) {
   assert(oneOrder);
   for (i : 0 .. VIEWS) {
     if
-    :: upTo & ~safe & recordOf(i) ->
-      installed = view[i].epoch; rosterAt[installed] = view[i].roster; swappedAt[installed] = view[i].swappedIn
+    :: upTo & ~safe & recordOf(i) -> installed = view[i].epoch; rosterAt[installed] = view[i].roster
     :: else
     fi
   }
@@ -146,7 +142,7 @@ inline becomeSafe(n, upTo) {
   /* No earlier view can still finish a read round. */
   for (i : 0 .. VIEWS) {
     findFollowers(i);
-    readIsFresh = i >= n || !isMajority(set, view[i].roster) || (isSwap(i) && !isPrefix(recordOf(i), safe));
+    readIsFresh = i >= n || !isMajority(set, view[i].roster);
     lemma(readIsFresh)
   }
 }
@@ -226,11 +222,6 @@ inline work(n) {
 #endif
 #define isReplaced(p, known) (hasTwin(p) && (admissionsOf(twinOf(p), known) >> currentThrough(p)) != 0)
 #define flushedEpochOf(p) (view[process[p].flushedView].epoch)
-#ifdef EPOCH_SUFFICES
-#define wasFlushedUnder(p, e, since) (flushedEpochOf(p) >= e)
-#else
-#define wasFlushedUnder(p, e, since) (flushedEpochOf(p) >= e && process[p].flushedView >= since)
-#endif
 
 inline judge() {
   cut = 0; known = 0; carriedOut = 0; knowsAdmissions = false;
@@ -243,7 +234,7 @@ inline judge() {
 #else
       carriedOut = known; /* Every proposal here has passed its recheck. */
 #endif
-      knowsAdmissions = knowsAdmissions || (has(rosterAt[base], nameOf(i)) && wasFlushedUnder(i, base, swappedAt[base]));
+      knowsAdmissions = knowsAdmissions || (has(rosterAt[base], nameOf(i)) && flushedEpochOf(i) >= base);
       cut = (process[i].log > cut -> process[i].log : cut)
     :: else
     fi
@@ -285,13 +276,6 @@ inline judge() {
 #define next view[views]
 #define cutView view[lastViewOf(cut)]
 
-#define carriesSwapOn (cutView.epoch > base && isSwap(lastViewOf(cut)))
-#ifdef FORMER_QUORUM_SUFFICES
-#define mayCarryOn true
-#else
-#define mayCarryOn (!carriesSwapOn || isQuorum(cutView.roster))
-#endif
-
 inline startView() {
   set = 0;
   for (i : 0 .. PROCESSES - 1) { set = set | ((process[i].promise == views) << i) }
@@ -306,10 +290,8 @@ inline startView() {
   next.base = base;
   next.former = rosterAt[base];
   if
-  :: cutView.epoch > base -> next.epoch = cutView.epoch; next.roster = cutView.roster; next.swappedIn = cutView.swappedIn
-  :: else ->
-    next.epoch = base + (toggled != 0); next.roster = rosterAt[base] ^ toggled;
-    next.swappedIn = (toggled == 0 -> swappedAt[base] : (isSwap(views) -> views : 0))
+  :: cutView.epoch > base -> next.epoch = cutView.epoch; next.roster = cutView.roster
+  :: else -> next.epoch = base + (toggled != 0); next.roster = rosterAt[base] ^ toggled
   fi;
   next.log = cut | recordOf(views);
   next.named = named;
@@ -322,7 +304,7 @@ inline startView() {
 #elif defined(RESTARTS)
     :: hasTwin(i) && has(named & ~judgedIntact, i) -> /* A restart admits no log. */
 #else
-    :: hasTwin(i) && has(named, i) && !(has(judgedProven, i) && has(next.former, nameOf(i))) -> /* A learner is admitted anew. */
+    :: hasTwin(i) && has(named & ~judgedProven, i) ->
 #endif
       next.admissions = next.admissions | admission(i, views)
     :: else
@@ -334,8 +316,8 @@ inline startView() {
       process[i].promise = views;
       process[i].knows = base; /* The coordinator's status comes before its proposal. */
 #ifndef LOG_ONLY_WITH_VIEW
-      /* What only another reporter knew reaches this one no sooner than the view, unless that carries on a swap. */
-      process[i].admissions = process[i].admissions | (next.admissions & ~(carriesSwapOn -> 0 : known))
+      /* What only another reporter knew reaches this one no sooner than the view. */
+      process[i].admissions = process[i].admissions | (next.admissions & ~known)
 #endif
     :: else
     fi
@@ -375,24 +357,16 @@ proctype Coordinator() {
     :: toggled = only(SERVERS - 1) /* The last server leaves, or comes back. */
     :: skip
     fi;
-#elif defined(ONE_SWAP) /* The only change is that server 2 makes way for the spare, which leaves room for more views. */
-    if
-    :: base == 0 -> toggled = only(2) | (15 & ~rosterAt[0])
-    :: skip
-    fi;
 #elif SERVERS == 4
     if
     :: select (m : 0 .. SERVERS - 1); toggled = (size(rosterAt[base] ^ only(m)) >= 3 -> only(m) : 0)
-#ifdef SWAPS
-    :: size(rosterAt[base]) == 3 -> select (m : 0 .. SERVERS - 1); toggled = only(m) | (15 & ~rosterAt[base])
-#endif
     :: skip
     fi;
 #endif
     d_step {
       judge();
       if
-      :: knowsAdmissions && isQuorum(rosterAt[base]) && cutView.base <= base && mayCarryOn -> startView()
+      :: knowsAdmissions && isQuorum(rosterAt[base]) && cutView.base <= base -> startView()
       :: else
       fi;
       m = 0; base = 0; reporters = 0; named = 0; toggled = 0
@@ -466,11 +440,7 @@ proctype Server(byte me) {
 init {
   byte p;
   atomic {
-#ifdef TWIN_JOINS /* Server 0 is no founder, so that the newcomer has two processes. */
-    rosterAt[0] = (only(FOUNDERS) - 1) << 1;
-#else
     rosterAt[0] = only(FOUNDERS) - 1;
-#endif
     view[0].roster = rosterAt[0]; view[0].former = rosterAt[0]; view[0].named = rosterAt[0];
     intact = rosterAt[0]; proven = rosterAt[0];
 #if defined(COPIED_DISK) || defined(OLD_DISK) || defined(ALONE)

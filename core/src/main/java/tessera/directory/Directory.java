@@ -554,8 +554,8 @@ public final class Directory implements State, StreamedState, EraAware {
   }
 
   /** The board's roster one step nearer to its target, or null if it is there. */
-  public @Nullable Roster nextRoster(BoardEntry board, List<ServerId> failed) {
-    return planner.nextRoster(board, failed);
+  public @Nullable Roster nextRoster(BoardEntry board) {
+    return planner.nextRoster(board);
   }
 
   /** Says why the servers on record cannot hold such a board, if they cannot. */

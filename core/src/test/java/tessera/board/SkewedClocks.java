@@ -54,11 +54,6 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
-  public boolean isStopping(ServerId server) {
-    return false;
-  }
-
-  @Override
   public boolean isSwamped() {
     return false;
   }

@@ -112,8 +112,7 @@ class LanePlacementTest {
 
     fleet.restart(FIRST, 2);
 
-    assertThat(fleet.directory.boards())
-        .allMatch(it -> fleet.directory.nextRoster(it, List.of()) == null);
+    assertThat(fleet.directory.boards()).allMatch(it -> fleet.directory.nextRoster(it) == null);
     assertThat(fleet.step()).isFalse();
   }
 

@@ -134,7 +134,7 @@ final class ModelFleet {
   }
 
   void install(BoardEntry board) {
-    Roster next = requireNonNull(directory.nextRoster(board, List.of()));
+    Roster next = requireNonNull(directory.nextRoster(board));
     next.checkServers();
     replicasCopied += next.size() > board.roster().size() ? 1 : 0;
     apply(

@@ -23,7 +23,7 @@ class ShortTargetTest {
             .at(new Roster(three))
             .boundFor(List.of(three.get(0), three.get(2)));
 
-    assertThat(fleet.directory.nextRoster(board, List.of())).isNull();
+    assertThat(fleet.directory.nextRoster(board)).isNull();
     assertThat(fleet.directory.wantsReview(board, new RebalanceScope(List.of(), false))).isTrue();
   }
 }

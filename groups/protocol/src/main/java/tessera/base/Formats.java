@@ -84,9 +84,6 @@ public final class Formats {
   /** A host answers for the lanes that it has lost with its disk. */
   public static final int MISSING_LANES = 12;
 
-  /** One change of a roster can replace a failed server. */
-  public static final int ROSTER_SWAPS = 12;
-
   /** A server that agrees to a group of the library says whether it is new. */
   public static final int NEW_FOUNDERS = 12;
 

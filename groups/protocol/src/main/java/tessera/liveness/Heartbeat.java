@@ -22,7 +22,7 @@ record Heartbeat(
     boolean diskStalled,
     boolean hasRoom,
     long load,
-    Pace pace,
+    boolean isSlow,
     boolean complains,
     long headroom) {
 
@@ -38,15 +38,7 @@ record Heartbeat(
     PROBE
   }
 
-  /** Whether the sender should be spared work, and why. Format 11 reads this as a flag. */
-  enum Pace {
-    NORMAL,
-    SLOW,
-    STOPPING
-  }
-
   private static final Kind[] KINDS = Kind.values();
-  private static final Pace[] PACES = Pace.values();
 
   static Heartbeat read(byte[] signal) {
     var in = new Decoder(signal);
@@ -59,7 +51,7 @@ record Heartbeat(
         in.flag(),
         in.flag(),
         in.number(),
-        in.choice(PACES),
+        in.flag(),
         in.flag(),
         in.number());
   }
@@ -74,7 +66,7 @@ record Heartbeat(
         .flag(diskStalled)
         .flag(hasRoom)
         .number(load)
-        .choice(pace)
+        .flag(isSlow)
         .flag(complains)
         .number(headroom)
         .toBytes();

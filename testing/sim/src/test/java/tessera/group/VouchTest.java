@@ -12,8 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.sim.check.Violation;
 import tessera.sim.swarm.SeedRun;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
@@ -68,6 +70,9 @@ class VouchTest extends GroupScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a vouch excuses only admissions whose numbers a peer has promised",
+      withExceptions = Violation.class)
   void itDoesSoEvenIfOnlyThatProcessHeardTheProposal() {
     begin(THREE);
     confirmVia(D);
@@ -82,9 +87,12 @@ class VouchTest extends GroupScenario {
 
     fleet.ask(vouch, A);
     fleet.runFor(AGES);
+    Answer first = answerTo(attemptVia(F));
+    fleet.ask(vouch, A);
+    fleet.runFor(AGES);
 
     assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
-    recover();
+    Violation.require(first instanceof Answer.Confirmed, "one vouch is enough", "%s", first);
   }
 
   @Test

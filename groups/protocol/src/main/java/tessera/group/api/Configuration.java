@@ -17,9 +17,6 @@ import tessera.base.ServerId;
  * the old roster, needs a majority of both rosters to log its view, and starts no further roster
  * change. Two competing next rosters, whose majorities need not intersect, can therefore never both
  * take effect.
- *
- * <p>The majorities of a swap's two rosters need not intersect either. A view change that carries a
- * swap on therefore needs a quorum of reports from the next roster too.
  */
 public record Configuration(Roster installed, @Nullable Roster next) {
   public static Configuration of(Roster installed) {
@@ -40,11 +37,6 @@ public record Configuration(Roster installed, @Nullable Roster next) {
 
   public Roster latest() {
     return next != null ? next : installed;
-  }
-
-  /** Returns the next roster if it is a swap. */
-  public @Nullable Roster swap() {
-    return next != null && next.isSwapOf(installed) ? next : null;
   }
 
   public boolean includes(ServerId server) {

@@ -56,9 +56,6 @@ final class CoordinatingPhase implements MembershipPhase {
   private final Roster roster;
   private final @Nullable Roster wanted;
 
-  /** The unfinished swap that this replica's log ended in when it made the proposal. */
-  private final @Nullable Roster swap;
-
   private final GroupPeers peers;
   private final HardState hardState;
   private final Log log;
@@ -90,7 +87,6 @@ final class CoordinatingPhase implements MembershipPhase {
     this.hardState = components.hardState();
     this.log = resources.log();
     this.groupLog = components.groupLog();
-    this.swap = groupLog.logged().view().configuration().given(roster).swap();
     this.transferReceiver = components.transferReceiver();
     this.progress = components.progress();
     this.trigger = components.trigger();
@@ -168,7 +164,7 @@ final class CoordinatingPhase implements MembershipPhase {
       invited.keySet().removeIf(peer -> !isStillInvited(peer));
       List<GroupPeer> remaining = List.copyOf(invited.keySet());
       if (!remaining.contains(peers.self())
-          || !reports.mayBecomeQuorum(roster, remaining)
+          || !reports.mayBecomeQuorum(remaining)
           || trigger.isPast(proposedNanos + GIVE_UP_NANOS)) {
         return next.seek();
       }
@@ -232,33 +228,14 @@ final class CoordinatingPhase implements MembershipPhase {
     if (!reports.isRechecking()) {
       beginRecheck();
     }
-    boolean awaitsQuorumOfSwap =
-        swap != null
-            && !mayCarryOn(swap)
-            && reports.mayBecomeQuorum(swap, List.copyOf(invited.keySet()));
-    return awaitsQuorumOfSwap ? Optional.empty() : reports.cut();
+    return reports.cut();
   }
 
-  /**
-   * A swap may have been installed, and its newcomer may then hold safe entries that no reporter of
-   * the former roster has. A coordinator that first finds a swap in the cut must propose again.
-   */
-  private boolean mayCarryOn(Roster unfinished) {
-    return !unfinished.isSwapOf(roster)
-        || (unfinished.equals(swap) && reports.ruleMetByRechecked(unfinished).isPresent());
-  }
-
-  /**
-   * Before the view names a new log, a quorum logs that it may. The quorum of a swap also logs the
-   * admissions that rival proposals have made under the former roster alone.
-   */
+  /** Before the view names a new log, a quorum logs that it may. */
   private void beginRecheck() {
     List<Member> members =
         invited.keySet().stream().filter(this::mayBeNamed).map(invited::get).toList();
-    Admissions carriedOut =
-        proposed
-            .carriedOutBy(members, number)
-            .merge(swap != null ? hardState.admissions() : Admissions.NONE);
+    Admissions carriedOut = proposed.carriedOutBy(members, number);
     int round = reports.beginRecheck(carriedOut);
     if (carriedOut.equals(Admissions.NONE)) {
       reports.onStillWedged(peers.self(), round);
@@ -320,10 +297,10 @@ final class CoordinatingPhase implements MembershipPhase {
                   !(atCut.areMajorityOfBoth(reliable) && atCut.hasNewcomerAmong(present))
                       && unchanged.areMajorityOfBoth(reliable))
           .flatMap(before -> viewOf(unchanged, present, before))
-          .or(() -> viewOf(atCut, present, end).filter(unused -> mayCarryOn(atCut.latest())));
+          .or(() -> viewOf(atCut, present, end));
     }
     return Optional.ofNullable(roster.isDecreed() ? roster.ratified() : wanted)
-        .map(next -> new Configuration(roster, next.proposedIn(number, roster)))
+        .map(next -> new Configuration(roster, next))
         .filter(changing -> changing.hasNewcomerAmong(present))
         .flatMap(changing -> viewOf(changing, present, end))
         .or(() -> viewOf(atCut, present, end));

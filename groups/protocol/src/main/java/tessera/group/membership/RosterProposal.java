@@ -39,12 +39,8 @@ final class RosterProposal {
     before = isCarriedOn ? cutWithoutIt().orElse(null) : start.previous();
     lastView = start.viewNumber();
     if (!isCarriedOn) {
-      Roster next = start.view().roster();
-      isRepeated =
-          roster != null
-              && next.epoch() == roster.epoch()
-              && next.servers().equals(roster.servers());
-      roster = next;
+      isRepeated = start.view().roster().equals(roster);
+      roster = start.view().roster();
     }
   }
 

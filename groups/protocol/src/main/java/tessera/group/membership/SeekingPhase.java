@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import tessera.group.message.Admissions;
 import tessera.group.message.LogEntry;
 import tessera.group.message.LogTrust;
 import tessera.group.message.MemberStatus;
@@ -61,26 +60,7 @@ final class SeekingPhase implements MembershipPhase {
     if (hasOutlivedSuccessor()) {
       hardState.dropProof();
     }
-    matchFailedProposals();
     return election.due().map(next::coordinate).orElse(this);
-  }
-
-  /**
-   * Raises the promise to those of the others while the group lacks a quorum. A vouch excuses only
-   * admissions whose numbers the peers have passed, so it would otherwise do nothing for a server
-   * that alone heard a proposal to admit its earlier process.
-   */
-  private void matchFailedProposals() {
-    for (GroupPeer peer : peers.othersAlive(GroupPeer::isOnRoster)) {
-      MemberStatus theirs = peer.memberStatus();
-      if (theirs.promise() > hardState.promise()
-          && theirs.activity().isSeeking()
-          && hardState.trust() != LogTrust.NONE
-          && !peers.couldFormQuorum(peers.alive(GroupPeer::isOnRoster), false)) {
-        hardState.observeView(theirs.promise());
-        hardState.log(Admissions.NONE);
-      }
-    }
   }
 
   /**

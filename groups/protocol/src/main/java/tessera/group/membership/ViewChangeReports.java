@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import tessera.base.Counter;
-import tessera.group.api.Roster;
 import tessera.group.message.Admissions;
 import tessera.group.message.QuorumRule;
 import tessera.group.message.ViewChangeMessage;
@@ -97,14 +96,13 @@ final class ViewChangeReports {
 
   boolean isQuorum() {
     return reports.containsKey(peers.self())
-        && ruleMetBy(peers.roster(), reports.keySet(), this::mayProveMissing).isPresent();
+        && ruleMetBy(reports.keySet(), this::mayProveMissing).isPresent();
   }
 
   /** A member that has become proven since its report still counts as that report says. */
-  boolean mayBecomeQuorum(Roster roster, List<GroupPeer> servers) {
+  boolean mayBecomeQuorum(List<GroupPeer> servers) {
     return peers
         .ruleMetBy(
-            roster,
             servers,
             peer -> has(peer) ? reportOf(peer).voter() : peer.memberStatus().voter(),
             this::mayProveMissing,
@@ -145,7 +143,7 @@ final class ViewChangeReports {
    * reporter knowing.
    */
   Optional<Cut> cut() {
-    return ruleMetByRechecked(peers.roster())
+    return ruleMetBy(rechecked, lane -> missing.containsKey(lane) && missing.get(lane).hasPassed())
         .filter(unused -> rechecked.contains(peers.self()))
         .map(
             rule -> {
@@ -156,11 +154,6 @@ final class ViewChangeReports {
                   members.stream().filter(peer -> reportOf(peer).last().equals(point)).toList();
               return new Cut(point, holders, rule, isHalfInstalled(point.view()));
             });
-  }
-
-  Optional<QuorumRule> ruleMetByRechecked(Roster roster) {
-    return ruleMetBy(
-        roster, rechecked, lane -> missing.containsKey(lane) && missing.get(lane).hasPassed());
   }
 
   private boolean isHalfInstalled(long view) {
@@ -174,8 +167,8 @@ final class ViewChangeReports {
   }
 
   private Optional<QuorumRule> ruleMetBy(
-      Roster roster, Collection<GroupPeer> servers, Predicate<GroupPeer> isMissing) {
-    return peers.ruleMetBy(roster, servers, peer -> reportOf(peer).voter(), isMissing, founding);
+      Collection<GroupPeer> servers, Predicate<GroupPeer> isMissing) {
+    return peers.ruleMetBy(servers, peer -> reportOf(peer).voter(), isMissing, founding);
   }
 
   private ViewChangeMessage.Report reportOf(GroupPeer peer) {

@@ -18,9 +18,7 @@ import tessera.group.api.Roster;
  *
  * <p>Each also needs one member that has been flushed under this roster, and so has taken over the
  * admissions that were made under earlier ones. A majority was flushed to install the roster, so
- * only a set that relies on a replaced process lacks such a member. After a swap, a majority may
- * consist of a replaced process and a newcomer that was flushed only in an earlier proposal of the
- * same epoch, which failed. So such a flush does not count.
+ * only a set that relies on a replaced process lacks such a member.
  */
 public enum QuorumRule {
   /**
@@ -77,9 +75,7 @@ public enum QuorumRule {
     for (Voter voter : voters) {
       proven += voter.trust() == LogTrust.PROVEN ? 1 : 0;
       intact += voter.trust() != LogTrust.NONE ? 1 : 0;
-      knowsAdmissions |=
-          voter.standing().flushedEpoch() >= roster.epoch()
-              && voter.standing().flushedView() >= roster.swappedIn();
+      knowsAdmissions |= voter.standing().flushedEpoch() >= roster.epoch();
     }
     boolean everyone = voters.size() == roster.size();
     if (roster.isDecreed()) {

@@ -74,21 +74,6 @@ final class QuorumRuleTest {
         .isEmpty();
   }
 
-  @Test
-  void aFlushInAFailedProposalOfTheSameEpochDoesNotCountAfterASwap() {
-    Roster former = rosterOf(3);
-    Roster swap = former.swapping(former.server(2), new ServerId("new")).proposedIn(9, former);
-
-    assertThat(QuorumRule.metBy(List.of(flushedIn(1, 0), flushedIn(6, 1)), swap, false)).isEmpty();
-    assertThat(QuorumRule.metBy(List.of(flushedIn(1, 0), flushedIn(9, 1)), swap, false))
-        .contains(QuorumRule.PROVEN_MAJORITY);
-  }
-
-  private static QuorumRule.Voter flushedIn(long view, long epoch) {
-    return new QuorumRule.Voter(
-        LogTrust.PROVEN, true, new Standing(1, view, epoch, Standing.NOT_VOUCHED));
-  }
-
   private static QuorumRule.Voter used(LogTrust trust) {
     return new QuorumRule.Voter(trust, true, Standing.UNKNOWN);
   }

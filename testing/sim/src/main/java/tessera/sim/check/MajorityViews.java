@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
@@ -14,7 +15,7 @@ import tessera.group.api.View;
 
 /**
  * Checks promise 5 on the replicas: views contain a majority of the roster, view numbers increase,
- * and the rosters form one chain, in which each adds at most one server and removes at most one.
+ * and the rosters form one chain that changes by one server at a time.
  */
 final class MajorityViews implements Observer {
   private static final String PROMISE = "promise 5, only a majority of the roster makes a view";
@@ -111,7 +112,7 @@ final class MajorityViews implements Observer {
     require(
         roster.epoch() == 0
             || roster.isDecreed()
-            || (former != null && isOneChange(former, roster)),
+            || (former != null && countDiffering(former, roster) <= 1),
         PROMISE,
         "%s has %s after %s",
         copy,
@@ -119,10 +120,10 @@ final class MajorityViews implements Observer {
         former);
   }
 
-  private static boolean isOneChange(Roster former, Roster next) {
-    long added = next.servers().stream().filter(each -> !former.contains(each)).count();
-    long removed = former.servers().stream().filter(each -> !next.contains(each)).count();
-    return next.swappedIn() > 0 ? added == 1 && removed == 1 : added + removed <= 1;
+  private static long countDiffering(Roster one, Roster other) {
+    return Stream.concat(one.servers().stream(), other.servers().stream())
+        .filter(each -> one.contains(each) != other.contains(each))
+        .count();
   }
 
   static boolean isMajority(Set<ServerId> servers, Roster roster) {

@@ -25,25 +25,19 @@ final class HalfInstalledRosterFault {
   private final FaultContext context;
   private final RandomChoices random;
   private final SimulatedBoard board;
-  private final SimulatedServer leaver;
   private final Map<ServerId, SimulatedFolder.Image> before = new HashMap<>();
 
-  private HalfInstalledRosterFault(FaultContext context, SimulatedServer leaver) {
-    this.leaver = leaver;
+  private HalfInstalledRosterFault(FaultContext context, SimulatedBoard board) {
     this.context = context;
     this.random = context.random;
-    this.board = context.boardOf(leaver);
+    this.board = board;
   }
 
   static void inject(FaultContext context, SimulatedServer victim) {
-    var schism = new HalfInstalledRosterFault(context, victim);
+    var schism = new HalfInstalledRosterFault(context, context.boardOf(victim));
     context.runExclusively(DURATION_NANOS);
     context.fleet.servers().forEach(server -> schism.before.put(server.id(), server.image()));
-    if (context.random.oneIn(3) && !context.isFounding()) {
-      swapOut(context, victim);
-    } else {
-      OperatorActions.resize(context, schism.board);
-    }
+    OperatorActions.resize(context, schism.board);
     if (context.random.oneIn(3)) {
       context.upon(TriggerPoint.ROSTER_PROPOSED, schism::installUnheard);
     } else {
@@ -51,13 +45,6 @@ final class HalfInstalledRosterFault {
           context.random.oneIn(3) ? TriggerPoint.ROSTER_INSTALLED : TriggerPoint.ROSTER_PROPOSED,
           schism::split);
     }
-  }
-
-  /** A dead server is replaced, and returns just too late to prevent that. */
-  private static void swapOut(FaultContext context, SimulatedServer victim) {
-    victim.crash();
-    OperatorActions.drain(context, victim);
-    context.later(DURATION_NANOS - 100 * MILLIS, victim::start);
   }
 
   /**
@@ -75,7 +62,6 @@ final class HalfInstalledRosterFault {
         installer -> {
           context.network().heal();
           context.network().partition(List.of(installer));
-          leaver.start();
           awaitProposal();
         });
   }
@@ -136,7 +122,6 @@ final class HalfInstalledRosterFault {
       victim.crash();
     }
     victim.start();
-    leaver.start();
     context.network().heal();
     context
         .network()
