@@ -805,6 +805,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [An unedited survivor took confirmed edits off its board](bug-unedited-survivor-drops-confirmed-edits.md)
 - [A redone move rejected itself, and the later edits stayed lost](bug-redone-move-rejects-itself.md)
 - [A redone move overwrote a newer edit](bug-redone-move-overwrites.md)
+- [Three changes to membership that were undone](bug-roster-swap-undone.md)
 - [A half move was finished after an operator had undone it](bug-undone-half-move-is-finished.md)
 - [A watch stayed stalled for ever after an adoption](bug-watch-stalls-after-an-adoption.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)

@@ -60,8 +60,10 @@ final class DepartureReport {
                 it -> it.path("setAsideAt").isNumber() && CopyReport.holdersOf(it).contains(name))
             .count();
     unmovedSurveys = movable == movableCopies ? unmovedSurveys + 1 : 0;
-    // The survey that sees the last copy leave may have counted it a moment earlier.
-    boolean isMoving = movable + movableCopies > 0 && unmovedSurveys < UNMOVED_SURVEYS;
+    // A server may still count a copy that is listed only on its new holders.
+    boolean isAnySetAside =
+        status.path("keptCopies").valueStream().anyMatch(it -> it.path("setAsideAt").isNumber());
+    boolean isMoving = (isAnySetAside || movableCopies > 0) && unmovedSurveys < UNMOVED_SURVEYS;
     movableCopies = movable;
     if (isMoving && isUp() && !isCleared()) {
       return Optional.of(movable + " kept copies left");
