@@ -70,9 +70,10 @@ Two changed tests were accepted although their times are longer: a renamed user'
 A kept copy of `4ee577bd` outlasted an upgrade, the way back and two wipes. One of 205 MB passed between heaps of 400 MB. Thousands of copies, several lanes and a deletion across two directories were not tested.
 Five faults are fixed: [a duplicate cut its receivers' history](bug-duplicate-cuts-history.md), [replaced backups piled up](bug-replaced-backups-pile-up.md), [an unreadable or a deleted copy failed a backup](bug-kept-copy-fails-backups.md), and [a backup hid lost history](bug-backup-hides-lost-history.md).
 
-### Vouches
+### Vouches and swaps of members
 
-In the simulator, [a fix for a `vouch` without effect](bug-vouch-excuses-a-later-admission.md) (`b13ce593`) let a true `vouch` fork a board, because a peer announced a promise before it had synced it. The same test passed without that fix.
+In the simulator, a fix for a `vouch` without effect (`b13ce593`) let a true `vouch` fork a board, because a peer announced a promise before it had synced it. The same test passed without that fix.
+Swaps of a failed member held in four runs with over 68,000 edits, but in two the second fault came too late to meet a swap. No mixed cluster was run. Both changes were undone, as was the deposit of a proof with a slow peer, so the waits that they had ended are open again.
 
 ## Leads
 
