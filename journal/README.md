@@ -714,6 +714,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A server was ready while it refused every user](bug-ready-without-the-providers-keys.md)
 - [Sectors that recovered stayed lost](bug-recovered-sectors-stay-lost.md)
 - [Three guards took an error or a stranger's file for an answer](bug-an-error-of-stat-stops-the-server.md)
+- [A board stayed catching up after all its sectors had recovered](bug-board-waits-after-sectors-recover.md)
 - [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
 - [A late copy of a rejected edit was applied after a loss](bug-rejected-edit-is-applied-after-a-loss.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
@@ -805,7 +806,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [An unedited survivor took confirmed edits off its board](bug-unedited-survivor-drops-confirmed-edits.md)
 - [A redone move rejected itself, and the later edits stayed lost](bug-redone-move-rejects-itself.md)
 - [A redone move overwrote a newer edit](bug-redone-move-overwrites.md)
-- [Three changes to membership that were undone](bug-roster-swap-undone.md)
+- [Two changes to membership that were undone](bug-roster-swap-undone.md)
 - [A half move was finished after an operator had undone it](bug-undone-half-move-is-finished.md)
 - [A watch stayed stalled for ever after an adoption](bug-watch-stalls-after-an-adoption.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)

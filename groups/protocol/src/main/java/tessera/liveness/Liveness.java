@@ -50,6 +50,9 @@ public interface Liveness {
    */
   boolean isSlow(ServerId server);
 
+  /** Returns whether another server is slow because it is about to stop. Format 11 need not say. */
+  boolean isStopping(ServerId server);
+
   /**
    * Returns whether this server is slow because it is overloaded, so that even responses reach it
    * late.

@@ -115,12 +115,20 @@ public final class ProofHandover {
    */
   public boolean prepareToStop() {
     if (hardState.mayDeposit() && peers.needsOwnProof()) {
-      provenPeers().stream().filter(peer -> !peer.isSlow()).findFirst().ifPresent(this::deposit);
+      provenPeers().stream()
+          .filter(peer -> !mayBeStopping(peer))
+          .min(Comparator.comparing(GroupPeer::isSlow))
+          .ifPresent(this::deposit);
     }
     if (hardState.isSilent()) {
       return !isDepositing;
     }
     return !hasKeeperThat(ProofHandover::canAnswer) && !isAboutToInherit();
+  }
+
+  /** A keeper that stops takes the proof with it, whereas the boot mark might have kept it. */
+  private boolean mayBeStopping(GroupPeer peer) {
+    return peers.format() >= Formats.CLAIMED_PROOFS ? peer.isStopping() : peer.isSlow();
   }
 
   private boolean isAboutToInherit() {
