@@ -123,6 +123,7 @@ system as it is now, and explains its terms.
 - [Pausing between the syncs of a busy log](resting-log.md). Tail latency that came from disk interrupts.
 - [A failed read is not data](failed-reads.md).
 - [The log keeps an image of what it could not read](log-images.md).
+- [A full disk moves only the frames of its oldest segment](moving-single-frames.md).
 
 ### Boards and applications
 
@@ -218,6 +219,7 @@ system as it is now, and explains its terms.
 - [Which known issues are assumptions, and why](assumptions.md). The argument for each, and two cases where it did not hold.
 - [A deletion ends one era](a-deletion-ends-one-era.md).
 - [Rejections that an accepted loss takes](outcomes-that-a-loss-takes.md).
+- [Answers that no board can give](answers-that-no-board-can-give.md).
 - [Answers that a board cannot know](answers-that-a-board-cannot-know.md).
 - [Recoveries and foundings that no server can tell apart](what-no-server-can-tell.md).
 
@@ -332,24 +334,32 @@ system as it is now, and explains its terms.
 - [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md).
 - [What the fixes after `4ee577bd` cost](cost-of-format-12.md).
 - [Independent tests of `8b800b59` and the fixes since](independent-tests-of-8b800b59.md).
+- [Independent tests of `d3d4c27b` and the fixes since](independent-tests-of-d3d4c27b.md).
 
 ## Bugs
 
-Reviews of `c04ea8f6`, `4ee577bd` and `8b800b59` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
+Reviews of `c04ea8f6`, `4ee577bd`, `8b800b59` and `d3d4c27b` reproduced most of the bugs below, and attempts to break their fixes found the others. Each entry says how the bug showed, what caused it, how it was fixed,
 which test shows it, and what the fix cost.
+
+### Not fixed
+
+- [The dry run of an adoption can omit a kept copy](bug-adoption-omits-a-kept-copy.md)
+- [History was missing after a whole unreadable file had recovered](bug-history-after-a-whole-bad-file.md)
 
 ### Fixed, except for a known issue
 
 Each leaves a case that is among [the known issues](../docs/known-issues.md#known-issues).
 
+- [A backup could miss a renamed kept copy, or save one that cannot be restored](bug-backup-mishandles-kept-copies.md)
 - [A flood of some boards had its subject refused on all others](bug-flood-shuts-out-its-subjects-other-boards.md)
 - [A server that was killed while its disk was full stayed full for good](bug-full-disk-spends-its-reserve.md)
 - [Boards of a user's app that had filled the heap could neither shrink nor be restored](bug-grown-app-does-not-fit-its-restore.md)
 - [A server whose keepers are out of reach waited 8 to 16 s](bug-keepers-out-of-reach.md)
+- [A kept copy was on one disk, and no drain moved it](bug-kept-copy-on-one-disk.md)
 - [After an upgrade, a very large board of a user's app ran its servers out of memory](bug-large-app-board-after-an-upgrade.md)
-- [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [The reserve of a full disk was too small for the moves that it is for](bug-reserve-too-small-for-its-moves.md)
 - [A backup, or an edit at the limit, ran the servers of a large board of a user's app out of memory](bug-second-state-outgrows-the-heap.md)
+- [A kept copy that had just been listed was forgotten when its server died](bug-shown-copy-is-forgotten.md)
 - [A server that was far behind refused boards that had their majority](bug-slow-server-refuses.md)
 - [Spreading overfilled a new server with a small heap](bug-spreading-overfills-a-small-heap.md)
 
@@ -388,11 +398,22 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A kept copy without a name](bug-a-kept-copy-without-a-name.md)
 - [A leaver erased its history before anybody had copied it](bug-a-leaver-goes-before-the-copy.md)
 - [A new history file took the name of a missing one](bug-a-pack-takes-a-missing-name.md)
+- [A replaced history entry showed again, and a failed sync cost a file's entries](bug-a-replaced-entry-shows-again.md)
+- [A wiped member waited for a dead one to give history that had expired](bug-a-copy-waits-for-expired-history.md)
 - [A history that had reached a quota showed as nearly empty](bug-a-quota-has-no-alert.md)
 - [A redundant copy could become the last one](bug-a-redundant-copy-was-the-last.md)
 - [A replaced history entry showed while its successor was unreadable](bug-a-replaced-entry-shows.md)
 - [A server that returned empty after it was replaced was ready too early](bug-a-replaced-server-is-ready-early.md)
 - [A restart renewed each subject's ration of audit records](bug-a-restart-renews-the-ration.md)
+- [A backup destroyed the file that had the last copy](bug-backup-destroys-the-last-copy.md)
+- [The duplicate of a kept copy made its receivers cut their own history](bug-duplicate-cuts-history.md)
+- [Replaced backups piled up while the servers cut their history](bug-replaced-backups-pile-up.md)
+- [One kept copy that was unreadable or deleted failed a whole backup](bug-kept-copy-fails-backups.md)
+- [A backup called a history whole although the cluster had lost a part](bug-backup-hides-lost-history.md)
+- [An abandoned upload of history was served under wrong seqs](bug-abandoned-upload-under-wrong-seqs.md)
+- [Before finalizing, every deletion left kept copies](bug-deferred-seal-leaves-kept-copies.md)
+- [`ok-to-stop` did not claim a process that had just started](bug-stop-claim-misses-a-new-process.md)
+- [Two commands changed the numbers in users' JSON](bug-commands-round-numbers.md)
 - [A restored cluster had no history](bug-a-restore-has-no-history.md)
 - [A resumed watch got a snapshot although the history had its edits](bug-a-resumed-watch-skips-edits.md)
 - [A peer's snapshot erased edits that no peer had](bug-a-snapshot-erases-history.md)
@@ -401,12 +422,15 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A mistaken `accept-loss` deleted a working board for good](bug-accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](bug-action-without-audit-record.md)
 - [An adopted edit passed an earlier one of the same tab](bug-adopted-edit-passes-a-loaded-one.md)
+- [An adopted server refused a working board until it was restarted](bug-adopted-server-keeps-a-dead-roster.md)
 - [Adopted servers deleted a working board](bug-adoption-deletes-a-working-board.md)
 - [The dry run of an adoption did not announce a deletion](bug-adoption-deletes-unannounced.md)
 - [An adoption hid a board that was being made at the cut](bug-adoption-hides-an-abandoned-founding.md)
 - [A board's affinity forged rows in the list of boards](bug-affinity-forges-rows.md)
+- [Replacing disks in turn erased most of a large audit log](bug-all-clears-ignore-the-audit-log.md)
 - [An action started with its audit record on one disk](bug-an-audit-record-on-one-disk.md)
 - [An import dropped the history that it had not yet imported](bug-an-import-gives-up-history.md)
+- [An orphan dropped the history that it had not imported](bug-orphan-drops-its-import.md)
 - [A server that a board had outgrown could not be drained](bug-an-outgrown-server-is-never-drained.md)
 - [A history file with an unreadable index was never freed](bug-an-unreadable-pack-is-never-freed.md)
 - [An app found no resources in its own jar](bug-app-finds-no-resources.md)
@@ -461,6 +485,8 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [Datagrams for machines that were off filled the socket, and live servers stopped hearing each other](bug-dead-machines-fill-the-socket.md)
 - [A group took back a replaced process that had ended, and then waited for the operator](bug-dead-predecessor-is-taken-back.md)
 - [Answers for a dead server kept their room for ever](bug-dead-reader-keeps-room.md)
+- [Reads of several large boards were refused too soon, and for a false reason](bug-reads-of-several-boards-lack-room.md)
+- [Placement ignored the sizes of heaps](bug-placement-ignores-heaps.md)
 - [A board whose partner had lost edits could never be deleted](bug-decider-never-deleted.md)
 - [A deleted decider took with it a decision that a voter lacked](bug-deleted-decider-takes-its-decision.md)
 - [A deletion during a restore kept the restore from ever ending](bug-deletion-during-a-restore.md)
@@ -517,6 +543,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A client that pipelined requests and then closed its half got no last answer](bug-half-closed-pipeline-loses-its-last-answer.md)
 - [The resend of a half-applied move got 200](bug-half-move-gets-200.md)
 - [A half-applied move was called `reused`](bug-half-move-is-called-reused.md)
+- [A list of half moves was called complete when that could not be known](bug-half-move-list-called-complete.md)
 - [A half-typed time overwrote a colleague's, unasked](bug-half-typed-time-overwrites.md)
 - [An edit was `held` by a move that had been rejected](bug-held-by-a-rejected-move.md)
 - [`held` did not outrank `exists`, `missing` or `changed`](bug-held-does-not-outrank.md)
@@ -662,6 +689,13 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [Undo took back an earlier edit than the last](bug-page-undo-passed-over-steps.md)
 - [Interrupted snapshots from many donors could fill the heap](bug-partial-snapshots-fill-the-heap.md)
 - [A patch changed another element after the edit before it was rejected](bug-patch-builds-on-a-rejected-edit.md)
+- [A reload showed a balancer's error instead of the kept page](bug-page-shows-a-balancers-error.md)
+- [The page restored only the first rejected text of a call](bug-page-restores-one-rejected-text.md)
+- [The Java client took a failed HTTP request for a sign of life](bug-java-client-hears-its-own-failure.md)
+- [The Java client confirmed an edit under another number than its event had](bug-java-confirms-another-number.md)
+- [A tab did not know that its edits were taken over](bug-tab-misses-a-takeover.md)
+- [A stored move was given up during an outage](bug-stored-move-given-up-in-an-outage.md)
+- [A busy tab passed a closed tab's edit](bug-busy-tab-passes-a-closed-tabs-edit.md)
 - [A patch with `"from": null` made the client diverge](bug-patch-with-an-unused-from.md)
 - [The page dropped pending edits that it said it kept](bug-pending-edits-dropped.md)
 - [A pending move had a crowd of new watchers closed](bug-pending-move-closes-a-crowd.md)
@@ -679,9 +713,12 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A server without its history files was ready at once](bug-ready-without-history-files.md)
 - [A server was ready while it refused every user](bug-ready-without-the-providers-keys.md)
 - [Sectors that recovered stayed lost](bug-recovered-sectors-stay-lost.md)
+- [Three guards took an error or a stranger's file for an answer](bug-an-error-of-stat-stops-the-server.md)
+- [A board stayed catching up after all its sectors had recovered](bug-board-waits-after-sectors-recover.md)
 - [The page ignored a wish for less motion, and its accessibility test failed by chance](bug-reduced-motion-is-ignored.md)
 - [A late copy of a rejected edit was applied after a loss](bug-rejected-edit-is-applied-after-a-loss.md)
 - [A reload turned a confirmed edit into `unknown`](bug-reload-after-settled.md)
+- [An edit was given up if its user was renamed before it was answered](bug-renamed-while-an-edit-is-unanswered.md)
 - [`server remove` gave the all-clear for a server that never answered](bug-remove-clears-a-silent-server.md)
 - [`init` through a renamed seed founded a second cluster beside a running one](bug-renamed-seed-founds-a-cluster.md)
 - [Renumbering berths, or undoing that, put a colleague's ship on another berth](bug-renumbering-moves-a-ship.md)
@@ -692,17 +729,25 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A replaced server was never told to stop](bug-replaced-server-is-never-told.md)
 - [A replaced process made a majority of a later roster](bug-replaced-server-skips-rosters.md)
 - [Replacing servers one at a time erased the history](bug-replacing-servers-erases-history.md)
+- [An app that would not grant a hold again lost its board](bug-replay-asks-for-a-hold-too-late.md)
 - [`vouch` and `accept-loss` could only go on from an overruled copy](bug-rescue-chose-the-overruled-copy.md)
 - [A resend was confirmed for a move of which a board had lost its share](bug-resend-confirms-a-lost-share.md)
 - [A resend without `follows` was called reused](bug-resend-without-follows.md)
 - [The Java client resent into a server's backlog](bug-resends-into-a-backlog.md)
 - [The resend of a confirmed move was invalid](bug-resent-move-is-invalid.md)
+- [The resend of a confirmed move was 404 after its first board was deleted](bug-outcome-is-deleted-with-its-decider.md)
+- [An edit that differed only in `ifVersion` took another's outcome](bug-other-version-takes-an-outcome.md)
+- [Moves were `aborted` that no retry could help](bug-settled-move-is-aborted.md)
+- [A held edit was applied twice if its client slept through a loss](bug-retry-after-a-long-sleep.md)
+- [A lost edit's version matched in an app that is no `VersionedState`](bug-undeclared-versions-match-after-a-loss.md)
+- [A survivor's fast clock misdated edits, and later expired new ones](bug-survivors-fast-clock.md)
 - [A resize kept a dead replica, and erased live ones](bug-resize-keeps-a-dead-replica.md)
 - [A respelled resend of an applied edit was `malformed` or `reused`](bug-respelled-resend-is-invalid.md)
 - [A resend that spelled a version otherwise was called reused](bug-respelled-version-is-reused.md)
 - [A restart during `accept-loss` needed a second command](bug-restart-during-accept-loss.md)
 - [A restart during the import of an old log erased history](bug-restart-during-import-erases-history.md)
 - [A server that was restarted with a much smaller heap ran out of memory](bug-restart-with-a-smaller-heap.md)
+- [A server whose boards had outgrown its heap ran out of memory](bug-lanes-decode-checkpoints-in-the-same-room.md)
 - [Servers whose boards had shrunk ran out of memory at each restart](bug-restart-with-shrunken-boards.md)
 - [A restore forgot how long history is kept](bug-restore-forgets-retention.md)
 - [A restore left a cluster whose boards were all deleted unable to make any](bug-restore-into-an-emptied-cluster.md)
@@ -758,6 +803,12 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A sole member trusted its disk after a reboot](bug-sole-member-trusts-its-disk.md)
 - [`init` was refused on a sole seed that was listed as `localhost`](bug-sole-seed-cannot-found.md)
 - [A sole seed took a `vouch` for a disk that it knew to be old](bug-sole-seed-takes-a-false-vouch.md)
+- [An unedited survivor took confirmed edits off its board](bug-unedited-survivor-drops-confirmed-edits.md)
+- [A redone move rejected itself, and the later edits stayed lost](bug-redone-move-rejects-itself.md)
+- [A redone move overwrote a newer edit](bug-redone-move-overwrites.md)
+- [Two changes to membership that were undone](bug-roster-swap-undone.md)
+- [A half move was finished after an operator had undone it](bug-undone-half-move-is-finished.md)
+- [A watch stayed stalled for ever after an adoption](bug-watch-stalls-after-an-adoption.md)
 - [A sole survivor applied edits of any age](bug-sole-survivor-applies-old-edits.md)
 - [After a reload, a board could be live without the planner's own edits](bug-stale-board-after-a-reload.md)
 - [A board that had moved refused short timeouts for ever](bug-stale-location-and-short-timeouts.md)
@@ -829,6 +880,7 @@ Some of these leave a narrower case, which their entry and the known issues desc
 - [A true `vouch` let a replaced server fork its board](bug-vouch-excuses-a-later-admission.md)
 - [Without `/dev/shm`, a copy of a disk could be vouched for anywhere](bug-vouch-without-shared-memory.md)
 - [A board whose majority waited for memory could not be deleted](bug-waiting-board-cannot-be-deleted.md)
+- [A watch that was ahead of its board went on without a snapshot](bug-watch-forgets-that-it-was-ahead.md)
 - [A Java watch went on past an event that its listener had failed on](bug-watch-outlives-its-listener.md)
 - [A client that only watched learned no new servers](bug-watcher-learns-no-new-servers.md)
 - [The TypeScript client never connected on a slow link, and the page stayed read-only after an outage](bug-web-client-on-a-slow-link.md)

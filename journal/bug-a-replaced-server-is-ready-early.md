@@ -16,8 +16,8 @@ A server with a new disk that finds itself recorded as down, drained or removed 
 
 ## Cost
 
-It also waits for the copies of unrelated boards. A restart in that wait ends it, unless the server is drained or removed.
+It also waits for the copies of unrelated boards. The directory no longer shows the replacement once the server has rejoined, so any server that restarts before its new disk is filled asks too.
 
 ## Test
 
-`AllClearTest.aServerThatReturnsEmptyAfterItWasReplacedWaitsForItsReplacement`, and the test after it.
+`AllClearTest.aServerThatReturnsEmptyAfterItWasReplacedWaitsForItsReplacement`, and the test after it. That second one at first used a pinned board, which is never repaired, and so showed nothing. It now asserts that a repair is under way.

@@ -18,4 +18,4 @@ It now shows those too, and the dry run lists each board that they end as `delet
 
 ## Cost
 
-The answer grows by about 25 bytes for each deleted board. Only the latest 10,000 boards are shown. An older command explains the new effect as a kept copy.
+The answer grows by about 25 bytes for each deleted board. It showed only the latest 10,000 at first, and now comes in pages (`DeletionAcrossSidesTest.itAnnouncesThatDeletionBehindAFullPageOfLaterOnes`). An older command explains the new effect as a kept copy.

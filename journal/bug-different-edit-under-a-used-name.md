@@ -75,4 +75,4 @@ The first fix missed a voter that is itself the other edit's decider, whose own 
 One answer stays imprecise. If a decider loses its decision and then decides a different edit of that name, a resend of the first is `reused`, although a voter may have its part. The list of half moves names it.
 
 In seed 60007818 a move reused a name that its client had settled. Its decider had never seen that client, but a voter had, and so the move was `aborted` without any fault. That is final, true and without effect, and a client that follows the API cannot meet it.
-The check that only a fault aborts an edit now excuses this case alone.
+The check that only a fault aborts an edit excused this case, until [the answer became `settled`](bug-settled-move-is-aborted.md).

@@ -12,11 +12,13 @@ Only the roster's clocks counted. Among those, each case is the mirror image of 
 
 A server also uses the clocks of its other neighbours. A board's time is set back only if every clock that the server hears is over a minute behind it. If a member is down and the others disagree, the median of all live clocks decides between them (`MajorityClock`).
 
-Two cases cannot be decided. If all clocks that a server hears go back, it sees just what it sees when clocks that were ahead from the start are corrected, and then the time must follow. And two clocks that differ, with no third, do not say which is right.
+Two cases cannot be decided. If all clocks that a server hears go back, it sees just what it sees when clocks that were ahead from the start are corrected, and then the time must follow. And two clocks that have always differed, with no third, do not say which is right.
+
+If one of those two was set while the server listened, the steady one wins: each clock also votes with its first reading, carried forward by its monotonic clock. That is wrong only if both began ahead and one has been corrected, which takes two faults instead of one.
 
 ## Test
 
-The last three tests of `EditTimesTest`. `AgreedTimes` allows a decrease only once two clocks have been wrong together, in one direction.
+`EditTimesTest`. `AgreedTimes` allows a decrease only once two clocks have been wrong together, in one direction.
 
 ## Cost
 

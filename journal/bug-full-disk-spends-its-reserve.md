@@ -37,12 +37,7 @@ Availability: a replica on a full disk stays unproven, and serves no reads, unti
 
 ## What is left
 
-A fetch that a group does wait for still uses the reserve, since the group has no majority without it. If less is left than the states of the ledgers that need the oldest segment, the disk stays full until room is made (`CatchUpOnAFullDiskTest.aFlushThatItsGroupWaitsForLeavesEnoughToFreeASegment` is expected to fail).
-So it does after [crashes in the middle of large checkpoints](bug-reserve-too-small-for-its-moves.md#what-is-left). Dropping the log of a replica that is behind would end both, but it may hold one of the two copies of a confirmed edit.
-
-The check that copies fit together is a few percent too hopeful, because each step of a copy pads a batch of its own. Copies that only just pass it use the reserve and free nothing (`FullDiskReserveTest.copiesThatOnlyJustSeemToFitFreeASegmentOrAreNotBegun` is expected to fail).
-The reserve also has no allowance for the write that fills the disk. In the simulator, where an edit can take most of a segment, a record of copied history has left too little for the next checkpoint.
-No fix was tried for these two. The check should use `MoveCosts`, and the reserve must grow by a margin at the same time, or a complete reserve could fail the stricter check.
+A fetch that a group waited for still used the whole reserve. In format 12 it leaves the room for [moving single frames](moving-single-frames.md).
 
 ## The attempt to break it
 

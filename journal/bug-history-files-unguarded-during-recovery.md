@@ -10,11 +10,11 @@ A server answers clients before it has recovered its log, and opened the history
 
 ## Fix
 
-`ArchiveDisk` opens the files of all lanes before the server listens. The audit log's files are still opened after the recovery.
+`ArchiveDisk` opens the files of all lanes before the server listens. The audit log had the same window, and `AuditDisk` closes it in the same way.
 
 ## Tests
 
-`ArchiveFilesTest.aFileThatIsDeletedWhileTheLogIsRecoveredIsPutBack` covers the holding of the files. Only the script covers the order of the start.
+`ArchiveFilesTest.aFileThatIsDeletedWhileTheLogIsRecoveredIsPutBack` covers the holding of the files. `CleanUpJobTest.filesThatAreDeletedBeforeTheLogIsRecoveredArePutBack` holds a real server before its recovery, and deletes a file of the audit log. It fails without the fix.
 
 ## Cost
 

@@ -24,4 +24,4 @@ Older history is not imported. The earlier release served only what fitted a six
 
 ## What is left
 
-The group library, `salvage` and `verify --data` set no such bound.
+The group library, `salvage` and `verify --data` set the same bound. No test runs them on such a log.

@@ -24,4 +24,5 @@ An outage that has this form makes its boards wait for a restart.
 
 ## What is left
 
-A whole unreadable file, and a large area on a file system without direct reads, still count as outages.
+A whole unreadable file still stops a start. The same verdict was tried for it, and [was undone](bug-history-after-a-whole-bad-file.md).
+A large area on a file system without direct reads still counts as an outage, since nothing there shows that the device works.

@@ -10,7 +10,10 @@ Servers offered the boards, deletions and registrations that their mirrors had, 
 
 ## Fix
 
-A keeper whose mirror was ahead of the survivor orders those drains and removals again during the recovery's first 5 s (`DrainRecovery`). They are ordinary changes, so no format changes.
+A keeper whose mirror was ahead of the survivor orders those drains, undrains and removals again during the recovery's first 5 s (`DrainRecovery`). They are ordinary changes, so no format changes.
+Undrains were left out at first, for fear of a mirror that had yet to see the drain. But such a mirror is not ahead of the survivor.
+
+A server now saves its mirror at once when a board with pins or an affinity is being founded, and later offers those settings with its replica. That costs each mirror a write for such a board.
 
 ## Test
 
@@ -22,5 +25,5 @@ A drain that was both ordered and undone in the lost edits can return.
 
 ## What is left
 
-A lost undrain stays lost. So does a drain that the directory would now refuse, as for a server with a board that has no majority, and the removal of a server of which the survivor has no record.
+A drain stays lost if the directory would now refuse it, as for a server with a board that has no majority. So does the removal of a server of which the survivor has no record.
 A pin or a deletion that is on no surviving disk cannot be restored by any means.

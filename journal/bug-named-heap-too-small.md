@@ -16,7 +16,7 @@ The refusal adds one step, and the eighth that a JVM may keep (`HeapRecord`). Wh
 
 ## Test
 
-`SmallHeapTest.theHeapThatARefusalNamesHoldsWhatHasGrownSinceTheLastRecord`.
+`SmallHeapTest.theHeapThatAServerAsksForHoldsWhatHasGrownSinceTheLastRecord`.
 
 ## Cost
 

@@ -22,7 +22,9 @@ Before a yes, the servers' processes are claimed at a majority of the directory'
 
 ## Cost
 
-A caller who gets a yes and stops nothing holds up others for 35 s, so a monitor should not poll this. Claims need format 12, and are forgotten if most of the directory restarts within that time.
+A caller who gets a yes and stops nothing holds up others for 35 s, so a monitor should not poll this. Claims need format 12.
+
+At first a claim was forgotten if most of the directory restarted within that time (`MaintenanceTest.aYesOutlivesARestartOfTheDirectorysMembers`). Now the claimed process gets it too, and reports itself as stopping. That leaves a process which was silent at the yes, and wakes within 30 s after most members have restarted.
 
 ## Test
 

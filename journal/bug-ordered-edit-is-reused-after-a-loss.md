@@ -19,4 +19,4 @@ A second fingerprint would have enlarged every outcome, and would not have match
 
 ## Cost
 
-An edit with relative versions is scanned and hashed once more. In the two cases above, an edit that reuses such a name, and differs only in `ifVersion`, gets the first one's outcome.
+An edit with relative versions is scanned and hashed once more. In the two cases above, an edit that reuses such a name, and differs only in `ifVersion`, got the first one's outcome, until [a later fix](bug-other-version-takes-an-outcome.md) divided the bits anew.

@@ -12,6 +12,7 @@ The backup shared the standard output with the log, the apps and the JVM. Only t
 
 The launcher gives the backup that stream under another descriptor, and points the standard output at the standard error. Redirecting within Java would not have covered the JVM's own output.
 Every command but `server` and `dev` now logs on the standard error, so that no log line spoils its JSON.
+A tester later found the same in `salvage --out -`, which now gets that descriptor too, as `AcceptLossTest` checks.
 
 ## Test
 

@@ -18,6 +18,8 @@ The heir [claims the proof](claiming-a-proof.md) until it is answered, and a sto
 
 A process logs whose mark it found. Its log is current while the mark is still that one's, because nothing is acknowledged before the mark has moved.
 
+A stop beside a slow peer also lost the proof at a reboot. A server that is stopping calls itself slow, so no slow peer was made the keeper. A heartbeat now says which of the two it is, in a field that older builds read as a flag. A slow peer is the keeper if there is no other.
+
 ## Cost
 
 One more sync at a clean stop, in place of a round trip, and one round trip after the start. A keeper holds about 100 bytes for each such restart of a peer. Both rules need format 12, so a cluster has the bug until `upgrade finalize`.

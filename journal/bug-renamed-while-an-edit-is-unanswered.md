@@ -14,19 +14,16 @@ An edit's `client` [ends with its user's name](names.md), and the gateway refuse
 
 An edit that has had no effect is sent under the new name. One in doubt is looked up in the history once the client's patience has ended, and is confirmed if it is there.
 
+Otherwise the client waits until the edit has expired, and then treats it like any expired edit. It asks the board with an edit of the same `at` that cannot be applied, because it follows one that was never sent. Naming the former try in `retries` would be quicker, but a cluster that is not finalized ignores that field.
+
 ## Test
 
 `client.test.ts`, under "whose user is renamed while an edit is unanswered".
 
 ## Cost
 
-None.
-
-## What is left
-
-An edit in doubt that the history lacks still ends `unknown`, which is true, and its test is expected to fail. The client cannot do better: only the board can say that a name will never be applied, and the client may no longer send that name.
-A gateway that accepted the former name would let anyone appear under any name. The remaining way is to recognise a resend by the first 64 characters of its `client`, which changes the identity of edits in every log, snapshot and backup. That was not tried.
+The board's later edits wait for up to five minutes.
 
 ## The attempt to break it
 
-A tester read the change, and found no fault in it. It was not tried on real servers.
+A tester read the first part, and found no fault in it. On real servers, stored edits under a former name that were 290 s and 600 s old were each applied once.

@@ -19,4 +19,4 @@ Sending the edit on regardless would have needed no new format, but would have m
 
 ## Cost
 
-An invalid move takes a barrier, and is `refused` while its decider is out of reach. If the decider itself is deleted, so is the outcome, and the resend is 404.
+An invalid move takes a barrier, and is `refused` while its decider is out of reach. A deleted decider has [its own fix](bug-outcome-is-deleted-with-its-decider.md).

@@ -38,11 +38,7 @@ Availability: such a disk counts as full earlier, and a snapshot waits for room 
 
 ## What is left
 
-What an interrupted checkpoint or snapshot has written is garbage at the far end of the log. Crashes during such writes on a full disk can therefore use the reserve up (`crashesInTheMiddleOfACheckpointDoNotUseUpTheReserve`). An interrupted copy [now goes on where it stopped](bug-full-disk-spends-its-reserve.md).
-The reserve also stops growing at a quarter of the log's budget, which is 1 GiB (`aLedgerOfOverAQuarterOfTheBudgetIsMoved`). Without that limit it took the log to five times the size of its boards.
-In both cases the server refuses edits until room is made, and loses nothing.
-
-Moving only the frames in the oldest segment would end both, and was not built. It needs a base that mixes copied frames with frames in place, and a recovery that can tell whether those are sound without having seen the base that they belonged to.
+Crashes during checkpoints on a full disk could still use the reserve up, and the reserve stops growing at a quarter of the log's budget. [Moving single frames](moving-single-frames.md) has ended both in format 12.
 
 ## The attempt to break it
 

@@ -12,11 +12,14 @@ Messages and peers' snapshots can wait for memory, and a checkpoint cannot. A ch
 
 ## Fix
 
-A server records in its log the size of its heap, and the least heap in which its boards would be below their ceiling (`HeapRecord`). If its heap is over an eighth short of both, it stops before it restores anything, with one line that says how much it needs.
+A server records in its log the size of its heap, and the least heap in which its boards would be below their ceiling (`HeapRecord`). If its heap is over an eighth short of both, it logs how much it needs.
+
+At first it then refused to start, and so served none of its boards. It now restores only the checkpoints that leave its boards room to grow (`UnopenedBoard`). Each other replica keeps its log, votes, is surveyed with its checkpoint's `seq`, and is opened when there is room.
+It writes no checkpoint, and begins no era, because it cannot tell which of its edits are certain. A state is built for measuring only if a rough bound from its JSON fits. Lanes that are many for their heap recover in turns.
 
 ## Test
 
-`SmallHeapTest.aServerRefusesToStartWithAHeapThatItsBoardsHaveOutgrown`, for states and for outcomes.
+`UnopenedBoardTest`, `LargeBoardsTest.aServerThatRestartsWithASmallerHeapServesTheBoardsThatFit`, and `SmallHeapTest.aServerDoesNotOpenABoardThatHasOutgrownItsHeap`, for states and for outcomes.
 
 ## Cost
 
@@ -25,5 +28,5 @@ Availability: to cut a full server's heap, move or delete its boards first.
 
 ## What is left
 
-Such a server serves none of its boards, although some would fit (`LargeBoardsTest.aServerThatRestartsWithASmallerHeapServesTheBoardsThatFit`, expected to fail). Leaving the large ones unopened was considered, and not built.
-A peer's first message opens a replica, and a survey reports an unopened one as no copy, so `accept-loss` could go on without the best log. A safe fix needs a replica that votes and reports from its log while it has no state.
+The server still refuses to start if one board's log takes over a fifth of the heap, since a checkpoint is read whole, or if a board that does not fit may have old history to import. It is not ready while a board waits.
+A replica that is not open cannot rewrite a log that the disk loses meanwhile, so its lane may then wait for a restart.

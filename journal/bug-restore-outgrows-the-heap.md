@@ -34,7 +34,7 @@ The command parses each board once more, and loads boards together only if they 
 
 ## What is left
 
-A cell is still chosen by its number of boards, or by an affinity, and placement does not know the servers' heaps. A restore can therefore be refused although a cleverer placement would fit, and then needs a larger heap.
+A cell is still chosen by its number of boards, or by an affinity, before [the servers' heaps count](bug-placement-ignores-heaps.md). A restore can therefore be refused although a cleverer placement would fit, and then needs a larger heap.
 
 ## The attempt to break it
 

@@ -28,4 +28,4 @@ Two small messages for each 256 KiB of a remote feed that has one watcher. Watch
 
 ## What is left
 
-A watch through a server without a replica is paced only once format 12 is in force. Each watcher may hold a page of 1 MiB, so hundreds that resume at once can still fill a small heap's room for unread events, and some are then closed.
+A watch through a server without a replica is paced only once format 12 is in force. Each watcher could hold a page of 1 MiB, so hundreds that resumed at once filled a small heap's room for unread events. While that room is tight, a window is now 16 KiB, and a page ends at a pause (`SteadyReadersTest.hundredsOfWatchesThatResumeAtOnceAreNotClosed`, `ReaderBudgetTest`). The rest of the page is read again. A replica on another server does not know of the shortage, and still sends whole pages.

@@ -12,16 +12,22 @@ Both clients search from the last `seq` that they have seen, which was 0, and ga
 
 ## Fix
 
-They go on from `oldestSeq`. An edit that is found there is confirmed. Its absence counts only if the oldest kept edit's time is before its `at`: by five minutes, or by a second if the edit is also too young for the retention to have dropped it.
+They go on from `oldestSeq`. An edit that is found there is confirmed. Its absence counts only if the oldest kept edit's time is five minutes before its `at`. A TypeScript client with a store also reads a board that it has never seen before it edits it, so that its search has a `seq` to start from.
+
+At first one second was enough, if the edit was too young for the retention to have dropped it. A clock that was 20 s ahead then doubled an edit, which is worse than `unknown`, so that rule is gone from both clients.
 
 ## Cost
 
-The second rule rests on clocks. It would be wrong if the clock that gave `at` was over a second ahead of the board's, and a lack of room then cut the history within that difference after the edit.
+One read of each such board. More edits end `unknown` after a history was cut for lack of room.
 
 ## Test
 
-`long-runs.test.ts`, and `EditQueueTest.historyThatIsGoneLeavesNoDoubtIfItIsOlderThanTheExpiredEdit`.
+`long-runs.test.ts`, `EditQueueTest.historyThatIsGoneLeavesNoDoubtIfItIsOlderThanTheExpiredEdit` and `EditQueueTest.anExpiredEditIsNotCalledFailedIfOnlyAFastClockPutsItAfterTheHistoryThatIsGone`.
 
 ## What is left
 
-If no edit from before is kept, as on a board that was idle for a week, a lost edit still ends `unknown`. The client cannot tell that from a history that was cut for lack of room. `long-runs.test.ts` has a test that is expected to fail. The servers would have to tell the time of the newest edit that they have dropped.
+A client without a store does not read first, since a feed would load every board that it writes. If no edit from before is kept, its lost edit still ends `unknown`. `EditQueueTest` has a test that is expected to fail. The servers would have to tell a board's `seq` without its state. The rule of five minutes still rests on clocks.
+
+## The script that first showed it
+
+Its set-up no longer works: history now ages only by running time, and its tab closed during the new first read. A tester made a copy with the same checks, in which the nine days also pass on the monotonic clock, the servers are killed instead of stopped, and the network slows down only when the move is sent. That copy has not passed yet.

@@ -18,4 +18,4 @@ A donor sends an empty replica a snapshot if the state has shrunk by a fifth and
 
 ## Cost
 
-The newcomer copies the history separately, as after any snapshot. A replica that has begun to replay the log before the board shrinks still waits for the room of the larger state, and `status` lists it.
+The newcomer copies the history separately, as after any snapshot. If the board shrinks by a fifth during a move and the newcomer waits, the members call the move off, and it begins again 6 to 21 s later (`Arrivals`, `MoveToSmallHeapTest.aBoardThatGrowsAndShrinksWhileItIsBeingCopiedStillMoves`). A member still waits for the room of the larger state, and `status` lists it.

@@ -10,11 +10,12 @@ A roster of one was exempt from the check of where its proof is, so that its dis
 
 ## Fix
 
-A sole member of a group's first era now refuses. The operator puts the later disk back, or wipes the seed and rebuilds the directory from a mirror.
+A sole member now refuses. The operator puts the later disk back, or wipes the seed and rebuilds the directory from a mirror.
+A sole survivor of `accept-loss` was exempt at first, since its old disk may be all that is left of the board. It can now be named as lost itself, and goes on in a new era, so no `seq` is used twice.
 
 ## Test
 
-`SoleSeedProofTest.aDiskThatIsKnownToBeOldTakesNoVouchAndTheDirectoryIsRebuiltFromAMirror`.
+`SoleSeedProofTest.aDiskThatIsKnownToBeOldTakesNoVouchAndTheDirectoryIsRebuiltFromAMirror` and `SoleSurvivorTest.aSoleSurvivorTakesNoVouchForADiskThatItKnowsToBeOld`.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None.
 
 ## What is left
 
-A sole survivor of `accept-loss` still takes such a `vouch`, since its old disk may be all that is left of the board. `status` does not say that a disk is known to be old.
+`status` does not say that a disk is known to be old.

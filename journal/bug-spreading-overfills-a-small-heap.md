@@ -39,7 +39,7 @@ A move or a repair ends only when the newcomer has replayed the log, which takes
 
 ## What is left
 
-Spreading may fill a server right up to its limit, and repairs may still take it beyond. Its boards then cannot grow until the operator raises its heap or drains it.
+Spreading may fill a server right up to its limit, and repairs may still take it beyond. Its boards then cannot grow until it has [sent some away](bug-placement-ignores-heaps.md).
 
 A board that was once far larger [did not move at all](bug-shrunken-board-never-moves.md).
 

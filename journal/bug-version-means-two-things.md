@@ -33,7 +33,7 @@ The state and its hash may change at the jump, where watchers get a snapshot any
 
 ## What is left
 
-A user's app that keeps versions must implement two more methods, as its contract now says. The server cannot tell if it does not.
+A user's app that keeps versions must implement two more methods, as its contract now says. If it does not, the server [renews what it can](bug-undeclared-versions-match-after-a-loss.md).
 
 ## The attempt to break it
 

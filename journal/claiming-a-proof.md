@@ -29,4 +29,6 @@ The last rule also closes a gap of the first design, in which a second copy coul
 
 A keeper that restarts has forgotten its answers, so the deposit needs a `vouch`. Logging them would help only if the depositor knew the keeper's lineage, and naming it by a view number lets a replaced keeper and its successor both answer.
 
-A replica deposits only with a peer that is not slow, because a server that is stopping calls itself slow. If every peer is slow, or it has met none since its start, the proof stays with the mark, and does not outlast a reboot. `LostProofTest` has both as expected failures.
+If a process has met no peer since its start, its proof stays with the mark, and does not outlast a reboot. `LostProofTest` has that as an expected failure. It could name a keeper from its last view, but it cannot tell two futures apart.
+In one, the machine reboots and that keeper lives, so only a deposit helps. In the other, the keeper is dead and the third member returns, so only the mark helps. Keeping both allows two heirs (`DEPOSIT_KEEPS_MARK`), so one future must wait.
+The mark is kept, because a lost mark needs only a `vouch`, whereas a deposit with a dead keeper needs `accept-loss`.

@@ -22,7 +22,7 @@ The first roster of an era carries a `Decree`: the issuer, the process that may 
 3. Only the named process proposes the era's first view, and only once. That view needs a report from every survivor, as before.
 4. A frozen replica asks the successor's servers, after 1, 2, 4 and then every 8 seconds. A member that holds the era's log *releases* it once the era has a second server, or when it invites that replica. Only then is the log set aside.
 
-The price is that an unedited survivor no longer gives way. The other side's edits leave the board, and stay readable in a kept copy. Recovering a board also needs the directory.
+The price is that an unedited survivor no longer gives way. The other side's edits leave the board, and stay readable in a kept copy. Such a board now [redoes them](bug-unedited-survivor-drops-confirmed-edits.md). Recovering a board also needs the directory.
 The directory itself has no issuer above it, so [a recovered directory is a new cluster](a-recovered-directory-is-a-new-cluster.md). A program that uses the library is its own issuer.
 
 ## Designs that were refuted

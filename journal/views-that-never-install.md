@@ -56,8 +56,11 @@ harder forms of each, which passed with no change to the system.
 
 ## What is left
 
-If one of three replicas cannot read a delivered edit, a second lacks it, and the third is down or has a full disk, the
-board waits for the third. The damaged disk counts as lost, so no quorum rule promises progress there.
+If one of three replicas cannot read a delivered edit, a second lacks it, and the third is down, the board waits for the third (`StateTransferTest.twoOfThreeGoOnIfOneLacksAnEditThatTheOtherHasAppliedButCannotRead`).
+
+We built a fix and undid it. After 30 s the first replica recomputed its state's hash, logged that state as a checkpoint, and gave it to the second. But a state that has diverged matches its own hash.
+A tester showed in the simulator that a pause of the third replica was then enough for a wrong state to become a checkpoint. No replay can mend that, and its copy would give it two votes against the right state. A wait costs only time, so it is the smaller harm.
+`aWrongStateWhoseLogIsUnreadableDoesNotOutvoteAMemberThatWasAway` fails with that fix. A sound one would have to keep the copy from voting until the third has compared it, and has not been built.
 
 ## What a review found
 

@@ -18,12 +18,27 @@ A file outside the data folder, which remembers the cluster, does not help the f
 
 The time in which both sides confirm is shorter now, because [no server serves with the votes of a fenced one](bug-server-wakes-beside-a-fenced-one.md).
 
+## A review of the proofs
+
+Each twin is real. But a proof holds only if the twin's outcome is needed, and three of them rest on a convenience that we chose.
+
+| Case | Finding |
+| --- | --- |
+| Wiped seeds | It holds for replaced machines. For a machine that has lost only its data folder it is a choice: a file outside the folder could refuse `init`, and founding afresh would then need a flag. |
+| Another cluster's seeds | It holds, with the same exception. |
+| Two foundings | It holds. Clocks are a choice, since both clusters could be fenced until a command. |
+| A trial restore | It is a choice. A restore could be told whether it replaces the cluster, but an operator who forgot to say so would be left with two that serve. |
+| A healed network | It holds until the first datagram arrives. It does not cover the seconds that a meeting then takes. |
+| Other addresses | It holds. |
+| Unknown servers | It holds, unless no name is ever free again without a command. |
+
+Two related cases need no proof. A sole seed on an old disk now waits for `vouch`, and two sides of a library group that were given one era are ordered when they meet.
+
 ## Designs that were considered, and not built
 
 These cases are not impossible. The designs were judged by argument only.
 
-- **An unedited survivor could give way** to the majority that was only cut off. The directory would close the survivor's era by an entry that takes effect only if it has no edit, and then issue an era from the frozen replicas.
-  Those would have to stay frozen until that is decided, and on three servers the survivor can grow only onto them. All boards that share a move would have to decide together, or the return would halve moves (`UneditedSurvivorTest`). That is [the contest](issued-eras.md) that was removed.
+- **An unedited survivor could give way** to the majority that was only cut off, in a further era. That would be [the contest](issued-eras.md) that was removed. It now [redoes their edits](bug-unedited-survivor-drops-confirmed-edits.md) instead.
 - **A kept copy could be replicated,** or moved by a drain. Loading its state as a board would lose its history, which is what tells the operator what to redo. It needs a transfer of a set-aside log with its archive. Until then a drain does not clear its server.
 - **An adoption could issue an era above the one that it sets aside,** so that the other side's watches go on. A `seq` must never go back, and clients take an ended watch for a deletion, so nothing less will do.
-  But an era needs a report from each member, so a failure during it would stall a board that had worked.
+  But an era needs a report from each member, so a failure during it would stall a board that had worked. We were wrong that nothing less will do: [`seq` can jump without an era](bug-watch-stalls-after-an-adoption.md).

@@ -14,7 +14,8 @@ async function freshOrKept() {
   const fresh = refresh();
   const late = new Promise((resolve) => setTimeout(resolve, PATIENCE_MS));
   const page = await Promise.race([fresh, late]).catch(() => undefined);
-  return page ?? (await caches.match(HOME)) ?? fresh;
+  // A load balancer answers for a server that is down with a status of 500 or more.
+  return page?.status < 500 ? page : ((await caches.match(HOME)) ?? fresh);
 }
 
 self.addEventListener("install", (event) => event.waitUntil(refresh()));

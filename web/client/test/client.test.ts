@@ -346,13 +346,14 @@ describe("resending", () => {
 
   describe("whose user is renamed while an edit is unanswered", () => {
     /** Every attempt under the former name has this fate, until the gateway refuses that name. */
-    async function editWhileRenamed(fate: Fate) {
+    async function editWhileRenamed(fate: Fate, untilMillis = 120_000) {
       let name = "Omar";
       const omar = await world.connect("u7", { token: () => world.token("u7", 8_000, name) });
       cluster.fate = ({ client }) => (client.endsWith("Omar") ? fate : "served");
       const edit = omar.edit({ board: "south", ops: [{ op: "equip", addBerths: ["B9"] }] });
       name = "Umar";
-      return { ...(await outcomeOf(edit)), applied: cluster.board("south").seq };
+      await world.until(() => edit.state.status !== "pending" || world.now > untilMillis, 500_000);
+      return { ...edit.state, applied: cluster.board("south").seq };
     }
 
     test("sends it under the new name if it has had no effect", async () => {
@@ -365,11 +366,15 @@ describe("resending", () => {
     });
 
     test("never says that it failed if it may yet be applied", async () => {
-      expect((await editWhileRenamed("lost")).status).not.toBe("failed");
+      expect((await editWhileRenamed("lost", 300_000)).status).not.toBe("failed");
     });
 
-    test.fails("learns its outcome if it was lost on the way", async () => {
-      expect((await editWhileRenamed("lost")).status).not.toBe("unknown");
+    test("learns its outcome once it has expired, if it was lost on the way", async () => {
+      expect(await editWhileRenamed("lost", 400_000)).toMatchObject({
+        status: "failed",
+        applied: 0,
+      });
+      expect(world.now).toBeGreaterThan(300_000);
     });
   });
 

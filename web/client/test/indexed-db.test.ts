@@ -1,5 +1,6 @@
 import "fake-indexeddb/auto";
 import { beforeEach, expect, test } from "vitest";
+import type { Home } from "../src/core/store.ts";
 import { indexedDbStore } from "../src/index.ts";
 
 const edit = (id: number) => ({ id, parts: [{ board: "north", ops: [id] }] });
@@ -11,7 +12,7 @@ beforeEach(() => {
   running.clear();
 });
 
-async function load(session: Map<string, string>, subject = "ines") {
+async function load(session: Map<string, string>, subject = "ines", home?: Home) {
   const store = indexedDbStore(
     `test${database}`,
     {
@@ -20,7 +21,7 @@ async function load(session: Map<string, string>, subject = "ines") {
     },
     { register: async (shelf) => void running.add(shelf), running: async () => running },
   );
-  return { store, edits: await store.load(subject) };
+  return { store, edits: await store.load(subject, home) };
 }
 
 test("a tab's edits outlast any number of reloads, and are no other tab's or user's", async () => {
@@ -71,4 +72,15 @@ test("one new tab takes over the edits of all closed ones, and each still follow
     after(4, 3),
   ]);
   expect((await load(new Map())).edits).toEqual([]);
+});
+
+// Such a row names neither its cluster nor its servers.
+test.fails("an edit that an earlier release stored goes to no other cluster", async () => {
+  const tab = new Map<string, string>();
+  const { store } = await load(tab);
+  await store.write([edit(1)], []);
+
+  const other = await load(tab, "ines", { servers: ["http://other"], cluster: "other" });
+
+  expect(other.edits).toEqual([]);
 });

@@ -93,12 +93,11 @@ describe("an expired edit of a board that was not open, and whose oldest history
     expect(await outcomeIf(fate, 2)).toEqual(["confirmed", [1]]);
   });
 
-  // The client cannot tell this case from the next.
-  test.fails("is applied if it was lost, and no edit from before it is kept", async () => {
+  test("is applied if it was lost, and no edit from before it is kept", async () => {
     expect(await outcomeIf("lost", 3)).toEqual(["confirmed", [1]]);
   });
 
-  test.fails("is not sent again if its time came from a clock that was ahead", async () => {
+  test("is not sent again if its time came from a clock that was ahead", async () => {
     await outcomeIf("unanswered", 4, 20_000);
 
     const appends = world.cluster.requests("edit").filter((it) => it.boards.notes?.length === 1);

@@ -67,6 +67,37 @@ describe("the edit of a closed client", () => {
     expect(applied()).toEqual(["old", "new"]);
   });
 
+  test("goes before the next edit of a tab whose earlier one is under way", async () => {
+    const [busy, closed] = [await browser.connect("ines"), await browser.connect("ines")];
+    world.cluster.orderMillis = () => 1_500;
+    world.cluster.fate = ({ boards }) =>
+      JSON.stringify(boards).includes("old") ? "refused" : "served";
+    append(busy, "first");
+    append(closed, "old");
+    await browser.run(200);
+    closed.close();
+    await browser.run(200);
+
+    world.cluster.fate = () => "served";
+    append(busy, "new");
+    await browser.run(6_000);
+
+    expect(applied()).toEqual(["first", "old", "new"]);
+  });
+
+  test("goes before the next edit of a tab whose connection the browser has closed", async () => {
+    const opened = vi.spyOn(indexedDB, "open");
+    const other = await browser.connect("ines");
+    other.open("notes", json);
+    await leave(await browser.connect("ines"), "old");
+
+    forceCloseDatabase(opened.mock.results[0]?.value.result);
+    append(other, "new");
+    await browser.run(1_000);
+
+    expect(applied()).toEqual(["old", "new"]);
+  });
+
   test("goes before the first edit of a client that has another seed", async () => {
     await leave(await browser.connect("ines", browser.tab(), { servers: ["http://s1"] }), "old");
     world.cluster.dialMillis = 300;
@@ -214,31 +245,38 @@ test("an edit that a tab adopts goes after those that it has loaded", async () =
   expect(applied()).toEqual(["old", "new"]);
 });
 
-// The taker gives the edit a name of its own, by which the first tab does not know it.
-test.fails("a tab shows an edit once, although another has taken it over and sent it", async () => {
-  const first = await browser.connect("ines");
-  const notes = first.open("notes", json);
-  world.cluster.create("other", json, []);
-  await browser.run(200);
-  let longest = 0;
-  notes.subscribe(() => {
-    longest = Math.max(longest, (notes.current().state as unknown[]).length);
-  });
-  world.cluster.fate = () => "held";
-  world.cluster.tamper = (it) => (it.reason === "held" ? { ...it, retryAfterMs: 3_000 } : it);
-  first.edit(notes.part(), { board: "other", ops: [] });
-  append(first, "taken");
-  await browser.run(200);
+test.each([1, 2])(
+  "a tab shows an edit once, although it was sent after %s takeovers",
+  async (takers) => {
+    const first = await browser.connect("ines");
+    const notes = first.open("notes", json);
+    world.cluster.create("other", json, []);
+    await browser.run(200);
+    let longest = 0;
+    notes.subscribe(() => {
+      longest = Math.max(longest, (notes.current().state as unknown[]).length);
+    });
+    world.cluster.fate = () => "held";
+    world.cluster.tamper = (it) => (it.reason === "held" ? { ...it, retryAfterMs: 3_000 } : it);
+    first.edit(notes.part(), { board: "other", ops: [] });
+    append(first, "taken");
+    await browser.run(200);
+    if (takers > 1) {
+      const between = await browser.connect("ines", browser.tab({ blind: true }));
+      await browser.run(200);
+      between.close();
+    }
 
-  world.cluster.fate = () => "served";
-  world.cluster.tamper = (it) => it;
-  await browser.connect("ines", browser.tab({ blind: true }));
-  await browser.run(2_000);
+    world.cluster.fate = () => "served";
+    world.cluster.tamper = (it) => it;
+    await browser.connect("ines", browser.tab({ blind: true }));
+    await browser.run(2_000);
 
-  expect(longest).toBeLessThan(2);
-});
+    expect(longest).toBeLessThan(2);
+  },
+);
 
-test.fails("an edit that was taken over is applied once, although the database is then deleted", async () => {
+test("an edit that was taken over is applied once, although the database is then deleted", async () => {
   const opened = vi.spyOn(indexedDB, "open");
   setNetwork(false);
   append(await browser.connect("ines"), "taken");
@@ -294,6 +332,20 @@ test("a running client answers a roll call, which needs no Web Locks, and a clos
 
   expect(whileRunning).toEqual(new Set(["shelf"]));
   expect(await BROWSER_LIVENESS.rollCall?.(["shelf"])).toEqual(new Set());
+});
+
+test("a running client hears of a takeover", async () => {
+  const takeover = { from: ["shelf", 1], name: undefined } as const;
+  const heard = vi.fn();
+  await BROWSER_LIVENESS.register("shelf", heard);
+
+  await new Promise((resolve) => {
+    heard.mockImplementation(resolve);
+    BROWSER_LIVENESS.announce?.([takeover]);
+  });
+  await BROWSER_LIVENESS.release?.("shelf");
+
+  expect(heard).toHaveBeenCalledWith(takeover);
 });
 
 test("whoever signs in and out of whichever tab, edits apply once, as their user's and in order", async () => {

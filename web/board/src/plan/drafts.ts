@@ -1,12 +1,14 @@
 /** Keeps what has been typed into calls' panels until it is saved or discarded, whatever is on screen. */
 
 import type { Edit } from "@tessera/client";
-import type { PlanOp } from "@tessera/client/berth-plan";
-import { carried, type Draft, draftFor, followed, hasTyping } from "./draft.ts";
-import { type PlanBoard, wantedBy } from "./moves.ts";
+import { type Call, changesBetween, type PlanOp } from "@tessera/client/berth-plan";
+import { carried, type Draft, draftFor, followed, hasTyping, typedInto } from "./draft.ts";
+import { type PlanBoard, rebased, wantedBy } from "./moves.ts";
 
 export class Drafts {
   #all: readonly Draft[] = [];
+  /** The calls of restored drafts, into which the planner has typed nothing more. */
+  readonly #restored = new WeakSet<Call>();
   readonly #listeners = new Set<() => void>();
 
   readonly current = (): readonly Draft[] => this.#all;
@@ -28,7 +30,14 @@ export class Drafts {
   /** Brings back an earlier page's typing, unless the planner has typed into that call since. */
   restore(draft: Draft): void {
     const newer = this.find(draft.board, draft.call.id);
-    if (hasTyping(draft) && !(newer && hasTyping(newer))) this.put(draft);
+    if (!hasTyping(draft)) return;
+    if (!newer || !hasTyping(newer)) this.#putRestored(draft);
+    else if (this.#restored.has(newer.call) && !newer.isSaving) {
+      const clashes = [...new Set([...newer.clashes, ...draft.clashes])];
+      const remarks = [...new Set([...newer.remarks, ...draft.remarks])];
+      const typed = rebased(changesBetween(draft.base, draft.call), draft.base, newer.call);
+      this.#putRestored(typedInto({ ...newer, clashes, remarks }, typed));
+    }
   }
 
   discard(isUnwanted: (draft: Draft) => boolean): void {
@@ -70,6 +79,11 @@ export class Drafts {
     if (status === "confirmed" || !arrived || !home) return;
     this.#replace(arrived, home);
     this.follow(from);
+  }
+
+  #putRestored(draft: Draft): void {
+    this.#restored.add(draft.call);
+    this.put(draft);
   }
 
   #replace(draft: Draft, onto: Draft): void {

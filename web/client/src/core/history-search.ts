@@ -7,9 +7,6 @@ import { type Denial, ended, isRetryable, type Snapshot } from "./wire.ts";
 
 /** An edit's `time` is less than this before its `at`, which may be a minute ahead of one clock. */
 const CLOCK_SLACK_MILLIS = 300_000;
-/** Less is enough where the edit is also too young for the board's retention to have dropped it. */
-const YOUNG_SLACK_MILLIS = 1_000;
-const DAY_MILLIS = 86_400_000;
 
 /**
  * Looks up the outcome of an edit that is too old to resend. Returns undefined if no server can
@@ -47,7 +44,6 @@ export async function searchHistory(
     // `seq` jumps at an accepted loss, and the edit may be among those that were lost or dropped.
     let hasJumped = false;
     let searched = start;
-    let slackMillis = CLOCK_SLACK_MILLIS;
     for (let after = start; !found && !isOvertaken && after < head.seq; ) {
       const request = { type: "history", board, after } as const;
       const page = await fleet.askWithRetries<{ events: Applied<unknown>[] }>(board, request);
@@ -56,9 +52,6 @@ export async function searchHistory(
         if (kept.status !== "ok") return cannotTell(kept);
         if (kept.oldestSeq - 1 <= after || kept.oldestSeq > head.seq) return cannotTell(page);
         after = kept.oldestSeq - 1;
-        const ageMillis = (fleet.time() ?? Number.POSITIVE_INFINITY) - first.at;
-        if (ageMillis + CLOCK_SLACK_MILLIS < kept.retainDays * DAY_MILLIS)
-          slackMillis = YOUNG_SLACK_MILLIS;
         continue;
       }
       if (page.status !== "ok") return cannotTell(page);
@@ -66,7 +59,7 @@ export async function searchHistory(
       // Only a current replica gives an empty page, so nothing follows the jump yet.
       if (last === undefined) return ended("unknown", why);
       const { seq, time = Number.POSITIVE_INFINITY } = page.events[0] ?? last;
-      hasJumped ||= seq !== searched + 1 && time >= first.at - slackMillis;
+      hasJumped ||= seq !== searched + 1 && time >= first.at - CLOCK_SLACK_MILLIS;
       found = page.events.find((event) => event.subject === names.subject && isTry(event));
       const open = found ?? page.events.find((it) => it.client === name.client && names.find(it));
       isOvertaken = open !== found;

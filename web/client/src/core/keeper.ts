@@ -29,6 +29,10 @@ export class Keeper {
     this.#owner = owner;
   }
 
+  hasStore(): boolean {
+    return this.#store !== NO_STORE;
+  }
+
   /** Stores the edit as it is. Gives its outcome instead, if this client must not send it. */
   save(edit: LocalEdit): Promise<Outcome | undefined> {
     return this.#write(edit, [edit], [], this.#fleet.settings.patienceMs);
@@ -56,7 +60,7 @@ export class Keeper {
           open.map((it) => it.toStored()),
           remove,
         );
-        const fresh = this.#store === NO_STORE ? [] : open.filter((it) => !it.isStored);
+        const fresh = this.hasStore() ? open.filter((it) => !it.isStored) : [];
         for (const each of fresh) each.isStored = true;
         if (fresh.length > 0) this.#owner.onStored();
         return undefined;

@@ -1,11 +1,13 @@
 import type { Edit, Outcome } from "./api.ts";
 import type { Credentials } from "./credentials.ts";
 import type { Fleet } from "./fleet.ts";
+import type { LocalEdit } from "./local-edit.ts";
 import { Outbox, type OutboxOwner } from "./outbox.ts";
 import type { Store } from "./store.ts";
 
 export interface LeftoversOwner {
   nextId(): number;
+  onAdopted(edits: readonly LocalEdit[]): void;
   onOutcome(edit: Edit, outcome: Outcome): void;
   correct: OutboxOwner["correct"];
   /** The edits that the client loaded at its start. They may be earlier ones of the same makers. */
@@ -24,6 +26,8 @@ export class Leftovers {
   readonly #store: Store;
   readonly #owner: LeftoversOwner;
   readonly #newOutbox: () => Outbox;
+  /** For each board, the adopted edits that its copy may not show yet. */
+  readonly #adopted = new Map<string, LocalEdit[]>();
   #outbox: Outbox | undefined;
   #search: Promise<void> | undefined;
   #isClosed = false;
@@ -40,7 +44,7 @@ export class Leftovers {
         statusOf: () => undefined,
         caughtUp: () => undefined,
         showsGuessBesides: () => true,
-        neededBy: () => [],
+        anchor() {},
         correct: owner.correct,
         olderEdits: () => void this.send([]),
         predecessorsOn: owner.predecessorsOn,
@@ -55,15 +59,30 @@ export class Leftovers {
     return isEarly ? discovery.then(() => this.#send(boards)) : this.#send(boards);
   }
 
+  /** Returns the adopted edits that the board lacks at `seq`, and has or may get later. */
+  after(board: string, seq: number): readonly LocalEdit[] {
+    const later = (this.#adopted.get(board) ?? []).filter(
+      (edit) => edit.isPending() || (edit.seqs.get(board) ?? 0) > seq,
+    );
+    if (this.#adopted.has(board)) this.#adopted.set(board, later);
+    return later;
+  }
+
   #send(boards: readonly string[]): Promise<unknown> | undefined {
-    this.#search ??= this.#store
-      .adopt?.(() => this.#owner.nextId())
+    const adopt = () => this.#store.adopt?.(() => this.#owner.nextId());
+    this.#search ??= adopt()
+      ?.catch(() => adopt() ?? []) // The browser may have closed an idle connection.
       .catch(() => []) // If the store stays out of order, each failed write starts a new search.
       .then((stored) => {
         this.#search = undefined;
         if (stored.length === 0 || this.#isClosed) return;
         this.#outbox ??= this.#newOutbox();
-        this.#outbox.restore(stored);
+        const edits = this.#outbox.restore(stored);
+        for (const board of new Set(edits.flatMap((edit) => edit.boards))) {
+          const added = edits.filter((edit) => edit.boards.includes(board));
+          this.#adopted.set(board, [...(this.#adopted.get(board) ?? []), ...added]);
+        }
+        this.#owner.onAdopted(edits);
       });
     return this.#search?.then(() => {
       const older = boards.flatMap((board) => this.#outbox?.openOn(board) ?? []);

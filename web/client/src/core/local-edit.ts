@@ -1,7 +1,8 @@
 import type { Edit, Outcome, Part } from "./api.ts";
 import type { Inverse } from "./model.ts";
+import { type Changes, changesOf } from "./positions.ts";
 import { Standing } from "./replacements.ts";
-import type { Name, StoredEdit } from "./store.ts";
+import type { Name, Screen, StoredEdit } from "./store.ts";
 import type { Answer, Verdict } from "./wire.ts";
 
 /** How to undo an edit on one board. */
@@ -65,6 +66,14 @@ export class LocalEdit implements Edit {
   undoes: number | undefined;
   /** See `StoredEdit.needs`. */
   readonly needs: Set<number>;
+  /** See `StoredEdit.unseen`. */
+  readonly unseen: Set<number>;
+  /** See `StoredEdit.screens`. */
+  readonly screens: Map<string, Screen>;
+  /** See `StoredEdit.maker`. */
+  readonly maker: string;
+  /** See `StoredEdit.clock`. */
+  readonly clock: Readonly<Record<string, number>>;
   /** See `StoredEdit.series`. */
   series: string | undefined;
   /** See `StoredEdit.guesses`. The edit is not sent while it has any. */
@@ -76,14 +85,17 @@ export class LocalEdit implements Edit {
   isKept = false;
   /** The edit's `seq` on each board where it is known to have been applied. */
   readonly seqs = new Map<string, number>();
-  /** Later edits that refer to this edit's provisional version, or undo it. */
+  /** Later edits that refer to this edit's provisional version, undo it, or rest on its fate. */
   readonly dependents = new Set<LocalEdit>();
   readonly inverses = new Map<string, Undoing>();
 
   #stage: Stage;
+  #isVoid = false;
+  #parsed: { ops: readonly unknown[]; changes: readonly Changes[] } | undefined;
   #resolve: (outcome: Outcome) => void = () => {};
 
-  constructor({ id, parts, cluster, name, needs, series, undoes, guesses = {} }: StoredEdit) {
+  constructor(stored: StoredEdit) {
+    const { id, parts, cluster, name, needs, series, undoes, guesses = {} } = stored;
     this.id = id;
     this.standing = new Standing(id);
     this.parts = parts;
@@ -95,6 +107,10 @@ export class LocalEdit implements Edit {
     this.cluster = cluster;
     this.undoes = undoes;
     this.needs = new Set(needs);
+    this.unseen = new Set(stored.unseen);
+    this.screens = new Map(Object.entries(stored.screens ?? {}));
+    this.maker = stored.maker ?? "";
+    this.clock = stored.clock ?? { "": 0 };
     this.series = series;
     this.guesses = new Map(Object.entries(guesses));
     this.outcome = new Promise((resolve) => {
@@ -139,6 +155,26 @@ export class LocalEdit implements Edit {
     return this.parts.find((part) => part.board === board)?.ops ?? [];
   }
 
+  /** What each of its operations on the board does, if they are JSON Patch. */
+  changesOn(board: string): readonly Changes[] {
+    const ops = this.opsOn(board);
+    if (this.#parsed?.ops !== ops) this.#parsed = { ops, changes: ops.map(changesOf) };
+    return this.#parsed.changes;
+  }
+
+  /** Lets this edit be sent only if an earlier one, which its user has not seen, is not applied. */
+  exclude(earlier: LocalEdit): void {
+    if (earlier.#isVoid) return;
+    this.unseen.add(earlier.id);
+    if (earlier.isPending()) earlier.dependents.add(this);
+  }
+
+  /** The edit has not been applied, and never will be. */
+  onVoid(): void {
+    this.#isVoid = true;
+    for (const dependent of this.dependents) dependent.unseen.delete(this.id);
+  }
+
   /** Returns the ids of the edits that must be applied before this one, and may not be yet. */
   awaited(): number[] {
     const ids = this.parts.flatMap((part) => part.ops.flatMap((op) => awaitedBy(op) ?? []));
@@ -165,6 +201,7 @@ export class LocalEdit implements Edit {
     this.seqs.set(board, seq);
     for (const dependent of this.dependents) {
       dependent.needs.delete(this.id);
+      if (dependent.#wasMadeOn(this)) dependent.unseen.delete(this.id);
       if (dependent.undoes === this.id) {
         // After a reload only the seq can tell whether a guess was right.
         if (dependent.guesses.get(board) === seq) dependent.guesses.delete(board);
@@ -188,10 +225,32 @@ export class LocalEdit implements Edit {
   }
 
   toStored(): StoredEdit {
-    const { id, parts, cluster, name, undoes, series } = this;
+    const { id, parts, cluster, name, undoes, maker, clock, series } = this;
     const needs = this.needs.size > 0 ? [...this.needs] : undefined;
     const guesses = this.guesses.size > 0 ? Object.fromEntries(this.guesses) : undefined;
-    return { id, parts, cluster, name, undoes, needs, series, guesses };
+    const unseen = this.unseen.size > 0 ? [...this.unseen] : undefined;
+    const screens = this.screens.size > 0 ? Object.fromEntries(this.screens) : undefined;
+    return {
+      id,
+      parts,
+      cluster,
+      name,
+      undoes,
+      needs,
+      unseen,
+      screens,
+      maker,
+      clock,
+      series,
+      guesses,
+    };
+  }
+
+  /** Whether the agreed state that this edit's user saw had the other edit already. */
+  #wasMadeOn(other: LocalEdit): boolean {
+    return other.boards.every(
+      (board) => (other.seqs.get(board) ?? Infinity) <= (this.screens.get(board)?.seq ?? Infinity),
+    );
   }
 }
 

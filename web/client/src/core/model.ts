@@ -1,3 +1,5 @@
+import type { Place } from "./positions.ts";
+
 /** What the client must know of an application to keep a copy of its boards. */
 export interface Model<State, Op> {
   /** The JSON of the state that is shown until the first snapshot. */
@@ -38,10 +40,10 @@ export interface Model<State, Op> {
   ): Reliance;
 
   /**
-   * The lists that these operations use. An edit that indexes a list is sent only if the pending
-   * edits that shift it are applied.
+   * For a model whose operations are JSON Patch, the elements that these choose by their index alone.
+   * The edit is sent only if this client's earlier edits leave them where they were shown.
    */
-  listsOf?(ops: readonly Op[], shown: () => State | undefined): Lists;
+  chosenByIndex?(ops: readonly Op[], shown: () => State | undefined): readonly Place[];
 
   /** Extracts the conflicting objects from a server's rejection. */
   explain?(reason: string, message: string): Conflict;
@@ -52,13 +54,6 @@ export interface Model<State, Op> {
  * conflict (`room`), or may do something else (`meaning`).
  */
 export type Reliance = "none" | "room" | "meaning";
-
-export interface Lists {
-  /** Those to which an element comes, or from which one goes. */
-  readonly shifted: readonly string[];
-  /** Those in which a place is chosen by its index alone. */
-  readonly indexed: readonly string[];
-}
 
 /** A mutable copy of a board. The cost of an edit depends on its size, not on the board's. */
 export interface Copy<State, Op> {

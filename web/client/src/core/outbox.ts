@@ -5,6 +5,7 @@ import { Keeper } from "./keeper.ts";
 import { LocalEdit, withVersions } from "./local-edit.ts";
 import { clientId } from "./names.ts";
 import { Pipeline } from "./pipeline.ts";
+import { excludeOtherMakers, excludeStrangers } from "./premises.ts";
 import { Signal } from "./signal.ts";
 import { MAX_EARLIER_NAMES, type Name, type Store, type StoredEdit, withEarlier } from "./store.ts";
 import { type Names, submit } from "./submission.ts";
@@ -25,8 +26,8 @@ export interface OutboxOwner {
   caughtUp(board: string): Promise<void> | undefined;
   /** Whether the state that the board shows is a guess, and not through this edit alone. */
   showsGuessBesides(board: string, edit: LocalEdit): boolean;
-  /** Is told of each new edit. Returns the pending ones on which its indexes depend. */
-  neededBy(board: string, edit: LocalEdit): readonly LocalEdit[];
+  /** Ties the indexes of a new edit to what its user sees. */
+  anchor(edit: LocalEdit): void;
   /** Replaces an undo's guesses with the right operations, or gives its rejection. */
   correct(undo: LocalEdit): Promise<Outcome | undefined>;
   /** Resolves once the edits that other clients have left for these boards have their outcomes. */
@@ -74,6 +75,8 @@ export class Outbox implements Names {
   #replaced = 0;
   /** Resolves once those have left the store, from which they would be sent after newer edits. */
   #replacedAreGone: Promise<unknown> = Promise.resolve();
+  /** See `StoredEdit.clock`. */
+  readonly #restoredClock: Record<string, number> = {};
   #lastId = 0;
   #lastRestoredId = 0;
   #lastN = 0;
@@ -89,6 +92,7 @@ export class Outbox implements Names {
       onFailure: () => void owner.olderEdits([]),
     });
     this.#owner = owner;
+    store.onNamedElsewhere?.((id, name) => this.#onNamedElsewhere(id, name));
     this.unanswered = new Signal(fleet.environment, () => [...this.#open.values()]);
   }
 
@@ -97,13 +101,14 @@ export class Outbox implements Names {
     return clientId(this.#random, this.#credentials.name());
   }
 
-  restore(stored: readonly StoredEdit[]): void {
+  restore(stored: readonly StoredEdit[]): LocalEdit[] {
     const records = stored.toSorted((a, b) => a.id - b.id);
     const lastOfSeries = new Map(records.map((it) => [it.series, it]));
     for (const record of records) {
       const edit = new LocalEdit(record);
       this.#lastId = edit.id;
       this.#lastRestoredId = edit.id;
+      this.#restoredClock[edit.maker] = edit.clock[edit.maker] ?? 0;
       edit.isKept = true;
       edit.isStored = true;
       if (record.series !== undefined && lastOfSeries.get(record.series) !== record) {
@@ -114,6 +119,13 @@ export class Outbox implements Names {
       for (const name of withEarlier(edit.name)) this.#named.set(keyOf(name), edit);
       this.#enqueue(edit);
     }
+    excludeOtherMakers([...this.#open.values()]);
+    return records.flatMap(({ id }) => this.#open.get(id) ?? []);
+  }
+
+  /** Another outbox sends these edits before those that wait here. */
+  onAdopted(strangers: readonly LocalEdit[]): void {
+    for (const edit of this.#open.values()) excludeStrangers(edit, strangers);
   }
 
   nextId(): number {
@@ -127,7 +139,9 @@ export class Outbox implements Names {
   add(parts: readonly Part[], outcome?: Outcome, { undone, key }: Relations = {}): Edit {
     // Copy through JSON: that is what the server will see, and the caller may change its objects.
     const copied = JSON.parse(JSON.stringify(parts));
-    const edit = new LocalEdit({ id: this.nextId(), parts: copied, cluster: this.#fleet.cluster });
+    const [id, maker] = [this.nextId(), this.#random];
+    const clock = { ...this.#restoredClock, [maker]: id };
+    const edit = new LocalEdit({ id, parts: copied, cluster: this.#fleet.cluster, maker, clock });
     if (undone) edit.undo(undone, (board) => this.#owner.showsGuessBesides(board, undone));
     edit.isKept = edit.boards.some((board) => this.#owner.statusOf(board) !== undefined);
     const early = outcome ?? this.#objection();
@@ -140,8 +154,7 @@ export class Outbox implements Names {
       board,
       ops: this.withVersions(board, ops),
     }));
-    for (const board of edit.boards)
-      for (const { id } of this.#owner.neededBy(board, edit)) edit.needs.add(id);
+    this.#owner.anchor(edit);
     if (key !== undefined) {
       const former = this.#latest.get(key);
       edit.series = former?.stage === "withdrawn" ? former.series : `${this.#random} ${edit.id}`;
@@ -211,7 +224,13 @@ export class Outbox implements Names {
   }
 
   see(board: string, seq: number): void {
-    if (seq > this.seen(board)) this.#seen.set(board, seq);
+    if (seq >= this.seen(board)) this.#seen.set(board, seq);
+  }
+
+  /** An edit that no later client can resume is not worth a read of its whole board. */
+  unseenBoardsOf(edit: LocalEdit): string[] {
+    const isUnseen = (board: string) => !this.#seen.has(board) && !this.#owner.statusOf(board);
+    return edit.isKept || this.#keeper.hasStore() ? edit.boards.filter(isUnseen) : [];
   }
 
   /** Forgets a deleted board, since a new board with its name would start from `seq` 0. */
@@ -276,7 +295,7 @@ export class Outbox implements Names {
     const isPlain = edit.parts.length === 1 && edit.undoes === undefined && edit.guesses.size === 0;
     if (
       !isPlain ||
-      edit.needs.size > 0 ||
+      edit.needs.size + edit.unseen.size > 0 ||
       isMisdirected(this.#fleet, edit) ||
       !edit.awaited().every(nOf)
     )
@@ -306,6 +325,14 @@ export class Outbox implements Names {
     }
   }
 
+  /** The watch reports an edit that was taken over under its taker's name for it. */
+  #onNamedElsewhere(id: number, name: Name): void {
+    const edit = this.#open.get(id);
+    if (!edit) return;
+    this.#named.set(keyOf(name), edit);
+    void edit.outcome.then(() => this.#named.delete(keyOf(name)));
+  }
+
   #objection(): Outcome | undefined {
     if (this.#fleet.closed) {
       return { status: "failed", reason: CLOSED.reason, message: CLOSED.message };
@@ -319,7 +346,8 @@ export class Outbox implements Names {
   #replace(former: LocalEdit, edit: LocalEdit): void {
     former.advance("replaced");
     this.#replaced++;
-    for (const id of former.awaited()) this.#open.get(id)?.dependents.delete(former);
+    for (const id of [...former.awaited(), ...former.unseen])
+      this.#open.get(id)?.dependents.delete(former);
     for (const board of former.boards) this.#pipelines.get(board)?.drop(former);
     this.#owner.onChange(former);
     const message = "a newer edit with the same key took its place";
@@ -330,7 +358,7 @@ export class Outbox implements Names {
   }
 
   #enqueue(edit: LocalEdit): void {
-    for (const id of edit.awaited()) this.#open.get(id)?.dependents.add(edit);
+    for (const id of [...edit.awaited(), ...edit.unseen]) this.#open.get(id)?.dependents.add(edit);
     this.#open.set(edit.id, edit);
     for (const board of edit.boards) {
       const pipeline = this.#pipelines.get(board);
@@ -399,6 +427,7 @@ export class Outbox implements Names {
     const dependents = [...edit.dependents];
     // Those that were sent early name a version which will never exist.
     const isVoid = outcome.status === "rejected" || outcome.status === "failed";
+    if (isVoid) edit.onVoid();
     const dropped = new Map([[edit, edit.name]]);
     if (isVoid) for (const each of dependents) dropped.set(each, this.#unname(each));
     const explained = this.#owner.explain(outcome);

@@ -39,6 +39,10 @@ export class Pipeline implements Successors {
   #window = MAX_WINDOW;
   /** The link on which more edits may follow those that are under way, if there is one. */
   #link: Link | undefined;
+  /** Up to this id, no edit that another client has left is to go first. */
+  #clearedId = 0;
+  #lastId = 0;
+  #isClearing = false;
 
   constructor(fleet: Fleet, names: Names, board: string, first: LocalEdit) {
     this.#fleet = fleet;
@@ -49,6 +53,7 @@ export class Pipeline implements Successors {
 
   add(edit: LocalEdit): void {
     this.#waiting.add(edit);
+    this.#lastId = edit.id;
     this.#fill();
   }
 
@@ -109,7 +114,7 @@ export class Pipeline implements Successors {
         now - previous.at < MAX_AGE_MILLIS &&
         this.#isUsable(this.#link) &&
         this.#names.earlyPartsOf(next) !== undefined;
-      if (!mayFollow) return;
+      if (!mayFollow || !this.#isCleared(next)) return;
       if (this.#waiting.delete(next)) this.#sent.push(next);
       if (next.stage === "queued") next.advance("following");
       this.#underWay++;
@@ -119,11 +124,26 @@ export class Pipeline implements Successors {
     }
   }
 
+  /** One search for the edits that other clients have left serves all edits that wait by then. */
+  #isCleared(edit: LocalEdit): boolean {
+    if (edit.stage !== "queued" || edit.id <= this.#clearedId) return true;
+    if (this.#isClearing) return false;
+    const lastId = this.#lastId;
+    const older = this.#names.olderThan(edit);
+    this.#isClearing = older !== undefined;
+    void older?.then(() => {
+      [this.#clearedId, this.#isClearing] = [lastId, false];
+      this.#fill();
+    });
+    return older === undefined;
+  }
+
   /** If the edit cannot be sent after all, its turn will find that out again. */
   #sendEarly(edit: LocalEdit, link: Link, follows: number): void {
     const early: LocalEdit["early"] = edit.naming.then((failure) => {
       const parts = this.#names.earlyPartsOf(edit);
-      if (failure || edit.early !== early || !edit.name || !parts || !this.#isUsable(link)) return;
+      const isOver = failure || edit.isDecided() || edit.early !== early;
+      if (isOver || !edit.name || !parts || !this.#isUsable(link)) return;
       const sent = { name: edit.name, parts, follows };
       return attempt(this.#fleet, this.#names, edit, sent, this.#fleet.retries());
     });

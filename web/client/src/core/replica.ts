@@ -1,7 +1,8 @@
 import type { Applied, Edit, PendingPart } from "./api.ts";
 import type { LocalEdit } from "./local-edit.ts";
-import type { Conflict, Copy, IsReplaced, Lists, Model } from "./model.ts";
-import { Positions } from "./positions.ts";
+import type { Conflict, Copy, IsReplaced, Model } from "./model.ts";
+import type { Place } from "./positions.ts";
+import { restOnPending } from "./premises.ts";
 import { Replacements } from "./replacements.ts";
 import type { Snapshot } from "./wire.ts";
 
@@ -20,7 +21,6 @@ export class Replica<State, Op> {
   mismatches = 0;
   readonly replacements = new Replacements();
 
-  readonly #positions = new Positions();
   readonly #board: string;
   readonly #model: Model<State, Op>;
   #agreed: Copy<State, Op>;
@@ -34,7 +34,7 @@ export class Replica<State, Op> {
    * While some are unsure, the agreed state from before the snapshot, and the edits that it lacks.
    * Those stay on show, or the user's next edit would be made on a state without her last ones.
    */
-  #before: { copy: Copy<State, Op>; edits: Set<LocalEdit> } | undefined;
+  #before: { seq: number; copy: Copy<State, Op>; edits: Set<LocalEdit> } | undefined;
   /** The agreed state as it was at `seq`, with confirmed edits on top. */
   #ahead: { seq: number; copy: Copy<State, Op>; edits: Set<LocalEdit> } | undefined;
   /** Copies with an edit on them whose result depends on edits that the watch has yet to bring. */
@@ -55,7 +55,7 @@ export class Replica<State, Op> {
 
   /** Throws if the state is not of this model. */
   onSnapshot(snapshot: Snapshot): void {
-    const before = { copy: this.#agreed, edits: new Set(this.#overlay) };
+    const before = { seq: this.seq, copy: this.#agreed, edits: new Set(this.#overlay) };
     this.#agreed = this.#model.load(snapshot.state);
     this.#snapshotSeq = snapshot.seq;
     const wasSound = this.seq >= 0 && this.expected === undefined;
@@ -96,28 +96,22 @@ export class Replica<State, Op> {
     return this.#unsure.size === 0 || this.#before !== undefined;
   }
 
-  /** Takes note of a new edit, and returns the pending ones on which its indexes depend. */
-  neededBy(edit: LocalEdit): LocalEdit[] {
-    const lists = this.#listsOf(edit);
-    const all = lists ? this.#shownOf(this.#positions.add(edit, this.#board, lists)) : [];
-    const implied = new Set(all.flatMap((it) => [...it.needs]));
-    return all.filter((it) => !implied.has(it.id));
+  /** Ties the indexes of a new edit to what is shown: see premises.ts. */
+  anchor(edit: LocalEdit): void {
+    const chosen = this.#chosenBy(edit);
+    if (chosen.length === 0) return;
+    const places = restOnPending(edit, this.#board, chosen, this.rebased().pending);
+    const { seq } = this.#before ?? this.#ahead ?? this;
+    if (seq >= 0) edit.screens.set(this.#board, { seq, places });
   }
 
-  #listsOf(edit: LocalEdit): Lists | undefined {
+  #chosenBy(edit: LocalEdit): readonly Place[] {
     const shown = () => (this.seq >= 0 ? this.rebased().shown.state() : undefined);
     try {
-      return this.#model.listsOf?.(edit.opsOn(this.#board) as readonly Op[], shown);
+      return this.#model.chosenByIndex?.(edit.opsOn(this.#board) as readonly Op[], shown) ?? [];
     } catch {
-      return undefined; // The edit is malformed, which the server will say.
+      return []; // The edit is malformed, which the server will say.
     }
-  }
-
-  /** Leaves out the edits that conflict, since the user does not see those. */
-  #shownOf(edits: readonly LocalEdit[]): LocalEdit[] {
-    if (edits.length === 0) return [];
-    const hidden = new Set(this.rebased().pending.flatMap((it) => (it.conflict ? it.edit : [])));
-    return edits.filter((edit) => !hidden.has(edit));
   }
 
   /** Whether one of the later edits builds on this one, which is withdrawn. */

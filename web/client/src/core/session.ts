@@ -7,6 +7,7 @@ import { LiveBoard } from "./live-board.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Model } from "./model.ts";
 import { Outbox, type Relations } from "./outbox.ts";
+import { excludeStrangers } from "./premises.ts";
 import { tellEach } from "./signal.ts";
 import { NO_STORE, type Store } from "./store.ts";
 import { TesseraError } from "./wire.ts";
@@ -79,6 +80,7 @@ export class Session implements Client {
     const correct = (undo: LocalEdit) => this.#correct(undo);
     this.#leftovers = new Leftovers(fleet, store, credentials, {
       nextId: () => this.#outbox.nextId(),
+      onAdopted: (edits) => this.#outbox.onAdopted(edits),
       onOutcome,
       correct,
       predecessorsOn: (board) => this.#outbox.restoredOn(board),
@@ -94,7 +96,11 @@ export class Session implements Client {
       showsGuessBesides: (board, edit) =>
         this.#live(board)?.replica.showsGuessBesides(edit) ?? true,
       correct,
-      neededBy: (board, edit) => this.#live(board)?.replica.neededBy(edit) ?? [],
+      anchor: (edit) => {
+        for (const board of edit.boards) this.#live(board)?.replica.anchor(edit);
+        for (const [board, { seq }] of edit.screens)
+          excludeStrangers(edit, this.#leftovers.after(board, seq));
+      },
       olderEdits: (boards) => this.#leftovers.send(boards),
       predecessorsOn: () => [],
     });

@@ -1,4 +1,5 @@
 import type { Part } from "./api.ts";
+import type { Place } from "./positions.ts";
 
 /** Keeps unanswered edits for the next client, after a reload or a restart. */
 export interface Store {
@@ -17,6 +18,9 @@ export interface Store {
    * two names and it would be applied twice. After any other failure the write is repeated.
    */
   write(put: readonly StoredEdit[], remove: readonly number[]): Promise<void>;
+
+  /** Calls the listener when a client that has taken over one of these edits gives it a name. */
+  onNamedElsewhere?(listener: (id: number, name: Name) => void): void;
 
   /** Leaves the edits to the next client, once the writes that are under way have ended. */
   close?(): void;
@@ -49,6 +53,14 @@ export interface StoredEdit {
   readonly undoes?: number | undefined;
   /** The ids of the edits on which its indexes depend, until those are known to have been applied. */
   readonly needs?: readonly number[] | undefined;
+  /** The ids of the edits that would shift its indexes, until those are known not to have done so. */
+  readonly unseen?: readonly number[] | undefined;
+  /** What its user saw of each board on which it chooses elements by their index. */
+  readonly screens?: Readonly<Record<string, Screen>> | undefined;
+  /** The edits that one client has made share this. */
+  readonly maker?: string | undefined;
+  /** A vector clock: the id that each maker gave to its last edit that this one's maker knew of. */
+  readonly clock?: Readonly<Record<string, number>> | undefined;
   /** Edits that have replaced each other share this. Only the last of them may be sent. */
   readonly series?: string | undefined;
   /**
@@ -56,6 +68,13 @@ export interface StoredEdit {
    * that this edit must get for the guess to be right, or 0 if no `seq` would prove that.
    */
   readonly guesses?: Readonly<Record<string, number>> | undefined;
+}
+
+export interface Screen {
+  /** The `seq` of the agreed state that was shown. */
+  readonly seq: number;
+  /** Where the chosen elements were, in that state and under the pending edits. */
+  readonly places: readonly Place[];
 }
 
 /** The idempotency key of an edit, which lets the servers recognise a resend. */

@@ -3,14 +3,16 @@ import type { Fleet } from "./fleet.ts";
 import { searchHistory } from "./history-search.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
+import { expiryOf, isTimelyAtServer, isVoterDown, learnSeq, MAX_AHEAD_MILLIS } from "./probes.ts";
 import type { Retries } from "./retry.ts";
 import { MAX_EARLIER_NAMES, type Name } from "./store.ts";
+import { displaced } from "./unsendable.ts";
 import { type Answer, type Denial, ended, isRetryable, type Ok, type Verdict } from "./wire.ts";
 
 /** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
-/** How far ahead of a server's clock the API lets `at` be. */
-const MAX_AHEAD_MILLIS = 60_000;
+/** An edit stays `held` for as long as the board that decides the move in its way is down. */
+const OUTAGES = ["unreachable", "no_majority", "held"];
 
 export interface Names {
   /** Whose names they are. Another subject may use the same ones. */
@@ -27,6 +29,9 @@ export interface Names {
   earlyPartsOf(edit: LocalEdit): readonly Part[] | undefined;
   /** Returns the `settled` value to send with a request under this name. */
   settledFor(edit: LocalEdit, name: Name): number | undefined;
+  /** Returns the edit's boards of which the client has no `seq`, and expects none from a live copy. */
+  unseenBoardsOf(edit: LocalEdit): string[];
+  see(board: string, seq: number): void;
   /** Whether the live copy of one of the edit's boards is stalled. */
   isStalled(edit: LocalEdit): boolean;
 }
@@ -95,7 +100,7 @@ export async function submit(
   const { environment } = fleet;
   let deadline = environment.now() + fleet.settings.patienceMs;
   const hasPatience = ({ reason }: { reason: string }) => {
-    const isOutage = reason === "unreachable" || reason === "no_majority" || names.isStalled(edit);
+    const isOutage = OUTAGES.includes(reason) || names.isStalled(edit);
     // The time that a user takes to sign in again must not cost them their edits either.
     if (fleet.awaitsToken() || (edit.isKept && isOutage))
       deadline = environment.now() + fleet.settings.patienceMs;
@@ -106,6 +111,7 @@ export async function submit(
   const search = (sent: Name, answer: Denial) =>
     searchHistory(fleet, names, edit, sent, answer, successors()?.clearSeqs);
   let name = edit.name;
+  let isAbsent = false;
   let mayOvertake = name === undefined;
 
   while (edit.stage === "leading") {
@@ -127,10 +133,15 @@ export async function submit(
         deadline += environment.now() - since;
         continue;
       }
+      const unseen = names.unseenBoardsOf(edit);
+      if (unseen.length > 0) await Promise.all(unseen.map((it) => learnSeq(fleet, names, it)));
+      if (edit.stage !== "leading") break;
+      const objection = displaced(edit);
+      if (objection) return objection;
       name = names.rename(edit, at);
     }
     const failure = await edit.naming;
-    if (failure) return failure;
+    if (failure || edit.isDecided()) return failure;
 
     const early = edit.early && (await edit.early);
     edit.early = undefined;
@@ -150,7 +161,18 @@ export async function submit(
     const { client, at } = name;
     const inDoubt = edit.doubts.size > 0;
     const mayBeApplied = inDoubt || name.earlier !== undefined;
+    // No server takes a resend under a user's former name, so none says that it has expired.
+    const isStranded =
+      inDoubt &&
+      answer.status === "invalid" &&
+      hasFormerName(client, names.client) &&
+      !hasPatience(answer);
+    const expiry = isStranded && (await expiryOf(fleet, decider, Math.max(at, edit.restampedAt)));
     if (answer.status === "rejected") {
+      // A board that is down aborts a move, but so does one that is full, which may never end.
+      const isHalfSpent = deadline - environment.now() < fleet.settings.patienceMs / 2;
+      if (edit.isKept && isHalfSpent && (await isVoterDown(fleet, edit)))
+        deadline = environment.now() + fleet.settings.patienceMs;
       // This outcome is final for this name, so it is safe to retry under a new one.
       const isLast = inDoubt && name.earlier?.length === MAX_EARLIER_NAMES;
       if (!hasPatience(answer) || isLast) return ended("failed", answer);
@@ -184,7 +206,7 @@ export async function submit(
       if (!isExpired && !isAhead && !isRenamed) return ended("failed", answer);
       name = undefined;
       await retries.pause();
-    } else if (answer.reason === "expired") {
+    } else if (answer.reason === "expired" || expiry === "expired") {
       const outcome = await search(name, answer);
       if (outcome?.status === "failed" && edit.isKept) {
         // The edit expired in an outage, or while no client was running. Its old name can never be
@@ -195,10 +217,14 @@ export async function submit(
         return outcome;
       }
       await retries.pause();
-    } else if (hasFormerName(client, names.client) && !hasPatience(answer)) {
-      // It cannot be resent, so no server says that it has expired, and its absence proves nothing.
-      const outcome = await search(name, answer);
-      if (outcome) return outcome.status === "confirmed" ? outcome : ended("unknown", answer);
+    } else if (isStranded) {
+      // Until it has expired, its absence from the history proves nothing.
+      const outcome: Outcome | undefined =
+        isAbsent && expiry === "not yet" ? undefined : await search(name, answer);
+      if (outcome?.status === "confirmed") return outcome;
+      if (outcome && (outcome.status !== "failed" || expiry !== "not yet"))
+        return ended("unknown", answer);
+      isAbsent ||= outcome !== undefined;
       await retries.pause();
     } else {
       // An earlier attempt may have been valid: this server's clock, or the token, may be at fault.
@@ -212,12 +238,4 @@ export async function submit(
     }
   }
   return undefined;
-}
-
-/** Whether the board's present server shows that this timestamp is not ahead of its clock. */
-async function isTimelyAtServer(fleet: Fleet, board: string, at: number, retries: Retries) {
-  const link = fleet.linkFor(board);
-  const pong = await fleet.ask<Ok<{ time: number }>>(board, { type: "ping" }, retries);
-  if (pong.status !== "ok" || fleet.linkFor(board) !== link) return false;
-  return at - pong.time <= MAX_AHEAD_MILLIS / 2;
 }

@@ -47,6 +47,14 @@ export function orphaned(edit: LocalEdit, versions: Versions): Outcome | undefin
   return { status: "rejected", board: edit.boards[0] ?? "", reason: "changed", message, hit: [] };
 }
 
+/** Ends an edit whose indexes may have been shifted by an edit that its user did not see. */
+export function displaced(edit: LocalEdit): Outcome | undefined {
+  if (edit.unseen.size === 0) return undefined;
+  const [board = edit.decider] = edit.screens.keys();
+  const message = "an earlier edit that was not shown may have moved what it names by an index";
+  return { status: "rejected", board, reason: "changed", message, hit: [] };
+}
+
 export function oversized(edit: LocalEdit): Outcome | undefined {
   if (edit.name) return undefined;
   const text = edit.parts.map((part) => JSON.stringify(part.ops)).join("");

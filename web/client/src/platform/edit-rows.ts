@@ -49,6 +49,17 @@ export function makerOf({ origin, shelf }: Row): string {
   return origin?.split(" ")[0] ?? shelf;
 }
 
+/** The row's key, and the one that it had at first if it has been moved. */
+export function keysOf({ shelf, id, origin }: Row): [shelf: string, id: number][] {
+  const [maker = shelf, first] = origin?.split(" ") ?? [];
+  return maker === shelf
+    ? [[shelf, id]]
+    : [
+        [shelf, id],
+        [maker, Number(first)],
+      ];
+}
+
 /** Until a server has told a client its cluster, their URLs stand for it. */
 export function belongsTo(home: Home | undefined, { cluster, servers }: Row): boolean {
   if (home?.cluster !== undefined && cluster !== undefined) return home.cluster === cluster;
@@ -85,6 +96,7 @@ export function merged(rows: readonly Row[], nextId: (former: number) => number)
         ops: withVersions(ops, (id) => -idOf(id)),
       }));
       const undoes = row.undoes === undefined ? undefined : idOf(row.undoes);
-      return { ...row, parts, undoes, needs: row.needs?.map(idOf), id: idOf(row.id) };
+      const [needs, unseen] = [row.needs?.map(idOf), row.unseen?.map(idOf)];
+      return { ...row, parts, undoes, needs, unseen, id: idOf(row.id) };
     });
 }

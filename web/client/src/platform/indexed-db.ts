@@ -1,8 +1,9 @@
 import type { IDBPDatabase, IDBPObjectStore } from "idb";
-import { type Home, type Store, type StoredEdit, TakenOver } from "../core/store.ts";
+import { type Home, type Name, type Store, type StoredEdit, TakenOver } from "../core/store.ts";
 import {
   belongsTo,
   identityOf,
+  keysOf,
   makerOf,
   merged,
   openDatabase,
@@ -11,7 +12,7 @@ import {
   type Schema,
 } from "./edit-rows.ts";
 import { randomId } from "./environment.ts";
-import { BROWSER_LIVENESS, type Liveness } from "./liveness.ts";
+import { BROWSER_LIVENESS, type Liveness, type Takeover } from "./liveness.ts";
 
 type Tab = Pick<Storage, "getItem" | "setItem">;
 type Rows<Mode extends IDBTransactionMode> = IDBPObjectStore<Schema, ["edits"], "edits", Mode>;
@@ -53,6 +54,11 @@ class Shelf implements Store {
     number,
     Pick<Row, "savedAt" | "origin" | "takenBy"> & { database: string }
   >();
+  /** Where the edits that this client has taken over were made, and where they were last. */
+  readonly #sources = new Map<number, Takeover["from"][]>();
+  /** The edits that another client has said it has, which holds even if the database is deleted. */
+  readonly #surrendered = new Set<number>();
+  readonly #listeners: ((id: number, name: Name) => void)[] = [];
   #subject: string | undefined;
   #home: Home | undefined;
   #database: IDBPDatabase<Schema> | undefined;
@@ -76,7 +82,10 @@ class Shelf implements Store {
   readonly load = async (subject: string, home?: Home): Promise<StoredEdit[]> => {
     if (this.#subject !== undefined) throw new Error("this store has had a client; make a new one");
     [this.#subject, this.#home] = [subject, home];
-    await Promise.all([...closing, this.#liveness.register(this.#id)]);
+    await Promise.all([
+      ...closing,
+      this.#liveness.register(this.#id, (it) => this.#onTakeover(it)),
+    ]);
     // The mark of this tab's previous client may outlast a reload by a moment. The tab records both
     // shelves during the move, in case it is reloaded in the middle.
     const key = `${this.#name} ${subject}`;
@@ -121,6 +130,23 @@ class Shelf implements Store {
     const closed: Promise<unknown> = this.#idle.then(() => closing.delete(closed));
     closing.add(closed);
   };
+
+  onNamedElsewhere(listener: (id: number, name: Name) => void): void {
+    this.#listeners.push(listener);
+  }
+
+  #onTakeover({ from: [shelf, id], name }: Takeover): void {
+    if (shelf !== this.#id) return;
+    this.#surrendered.add(id);
+    if (name) for (const listener of this.#listeners) listener(id, name);
+  }
+
+  #announce(edits: readonly StoredEdit[]): void {
+    const takeovers = edits.flatMap(({ id, name }) =>
+      (this.#sources.get(id) ?? []).map((from) => ({ from, name })),
+    );
+    if (takeovers.length > 0) this.#liveness.announce?.(takeovers);
+  }
 
   #inTurn<T>(job: () => Promise<T>): Promise<T> {
     const result = this.#idle.then(job);
@@ -175,17 +201,20 @@ class Shelf implements Store {
     });
     for (const [id, row] of changes) {
       if (row) this.#onShelved(row, database);
-      else this.#shelved.delete(id);
+      else for (const each of [this.#shelved, this.#sources]) each.delete(id);
     }
+    this.#announce([...changes.values()].flatMap((row) => row ?? []));
     return refusals;
   }
 
   /**
    * Finds which of these edits another client has taken, and whether that one still has them. One
-   * that is missing because the whole database was deleted is still this client's.
+   * that is missing because the whole database was deleted is still this client's, unless surrendered.
    */
   async #takenOf(ids: readonly number[], rows: Rows<"readwrite">, database: string) {
-    const due = ids.filter((id) => this.#shelved.get(id)?.database === database);
+    const due = ids.filter(
+      (id) => this.#shelved.get(id)?.database === database || this.#surrendered.has(id),
+    );
     due.sort((a, b) => a - b);
     const keys = due.length > 0 ? await rows.getAllKeys(rangeOf(this.#id, due[0], due.at(-1))) : [];
     const present = new Set(keys.map(([, id]) => id));
@@ -225,7 +254,7 @@ class Shelf implements Store {
   async #takeOver(earlier: string[], nextId: (former: number) => number): Promise<StoredEdit[]> {
     const left = await this.#leftShelves(earlier);
     if (left.length === 0) return [];
-    const { moved, database } = await this.#transact("readwrite", async (rows, database) => {
+    const { taken, moved, database } = await this.#transact("readwrite", async (rows, database) => {
       const all = (await rows.getAll()).filter((row) => this.#mayTake(row));
       // If another client has taken some of one maker's edits already, the later ones would pass them.
       const makers = new Set(all.filter((row) => left.includes(row.shelf)).map(makerOf));
@@ -240,9 +269,15 @@ class Shelf implements Store {
         ...taken.map((row) => rows.delete([row.shelf, row.id])),
         ...moved.map((row) => rows.put(row)),
       ]);
-      return { moved, database };
+      return { taken, moved, database };
     });
-    for (const row of moved) this.#onShelved(row, database);
+    const formers = new Map(taken.map((row) => [row.origin, row]));
+    for (const row of moved) {
+      this.#onShelved(row, database);
+      const former = formers.get(row.origin);
+      if (former) this.#sources.set(row.id, keysOf(former));
+    }
+    this.#announce(moved);
     return moved.map(({ shelf, subject, savedAt, origin, takenBy, servers, ...edit }) => edit);
   }
 

@@ -1,11 +1,22 @@
+import type { Name } from "../core/store.ts";
+
 /** How long a client has to say that it runs. */
 const ROLL_CALL_MILLIS = 500;
 const CHANNEL = "tessera clients";
 
+/** Says that a client has another's edit. A tab that is busy or frozen hears it when it wakes. */
+export interface Takeover {
+  /** The edit's former shelf and id. */
+  readonly from: readonly [shelf: string, id: number];
+  readonly name: Name | undefined;
+}
+
 /** Tells which of an origin's clients are still running. Each is known by its shelf in the store. */
 export interface Liveness {
   /** Marks a client as running until it is released, or its tab is closed. */
-  register(shelf: string): Promise<void>;
+  register(shelf: string, onTakeover?: (takeover: Takeover) => void): Promise<void>;
+  /** Tells all running clients. */
+  announce?(takeovers: readonly Takeover[]): void;
   release?(shelf: string): Promise<void>;
   /** The clients that are marked, or undefined if the browser cannot tell. */
   running(): Promise<ReadonlySet<string | undefined> | undefined>;
@@ -17,16 +28,23 @@ const releases = new Map<string, () => Promise<void>>();
 
 /** A mark is a Web Lock. Browsers have those only on HTTPS and `localhost`. */
 export const BROWSER_LIVENESS: Liveness = {
-  async register(shelf) {
+  async register(shelf, onTakeover) {
     const unlock = await lock(shelf);
     const channel = new BroadcastChannel(CHANNEL);
     channel.onmessage = ({ data }) => {
+      for (const takeover of data?.takeovers ?? []) onTakeover?.(takeover);
       if (data?.called?.includes(shelf)) channel.postMessage({ present: shelf });
     };
     releases.set(shelf, () => {
       channel.close();
       return unlock();
     });
+  },
+
+  announce(takeovers) {
+    const channel = new BroadcastChannel(CHANNEL);
+    channel.postMessage({ takeovers });
+    channel.close();
   },
 
   async release(shelf) {

@@ -2,12 +2,13 @@ import "fake-indexeddb/auto";
 import { IDBFactory } from "fake-indexeddb";
 import type { Options } from "../../src/core/session.ts";
 import { type Client, indexedDbStore, type Store } from "../../src/index.ts";
+import type { Takeover } from "../../src/platform/liveness.ts";
 import type { World } from "./world.ts";
 
 /** A browser's profile in a simulated world, with the real store on an IndexedDB in memory. */
 export class Browser {
   readonly #world: World;
-  readonly #running = new Set<string>();
+  readonly #running = new Map<string, ((takeover: Takeover) => void) | undefined>();
 
   constructor(world: World) {
     this.#world = world;
@@ -24,9 +25,14 @@ export class Browser {
         setItem: (key, value) => session.set(key, value),
       },
       {
-        register: async (shelf) => void this.#running.add(shelf),
+        register: async (shelf, onTakeover) => void this.#running.set(shelf, onTakeover),
+        announce: (takeovers) =>
+          this.#world.after(1, () => {
+            for (const listener of this.#running.values())
+              for (const it of takeovers) listener?.(it);
+          }),
         release: async (shelf) => void this.#running.delete(shelf),
-        running: async () => (blind ? new Set() : this.#running),
+        running: async () => new Set(blind ? [] : this.#running.keys()),
       },
     );
   }

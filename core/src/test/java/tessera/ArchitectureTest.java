@@ -130,7 +130,7 @@ class ArchitectureTest {
     "routing,   base runtime link liveness group api board",
     "admission, base runtime api routing",
     "discovery, base runtime link liveness log group app api board directory routing",
-    "kept,      base runtime log group app api board directory routing discovery",
+    "kept,      base runtime log group app api archive board directory routing discovery control",
     "fence,     base runtime link log group api board directory discovery",
     "control,   base runtime liveness group guard app api board directory routing discovery fence",
     "backup,    base runtime log group guard app api board directory routing discovery control",

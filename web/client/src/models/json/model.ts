@@ -1,7 +1,8 @@
 import type { Conflict, Copy, Inverse, Model } from "../../core/model.ts";
+import { chosenByIndex } from "./chosen.ts";
 import { inverseOf, replacedBy } from "./inverse.ts";
 import type { Json, PatchOp } from "./patch.ts";
-import { listsOf, relianceOf } from "./reliance.ts";
+import { relianceOf } from "./reliance.ts";
 import { Tree } from "./tree.ts";
 
 export const json: Model<Json, PatchOp> = {
@@ -10,7 +11,7 @@ export const json: Model<Json, PatchOp> = {
   load: (state) => new Document(state as Json),
   replacedBy,
   relianceOf,
-  listsOf,
+  chosenByIndex,
   explain(reason, message) {
     const [, id] = /^operation \d+: [^"]*"(.*)"/s.exec(message) ?? [];
     return { reason, message, hit: id === undefined ? [] : [{ kind: "path", id }] };

@@ -1,3 +1,5 @@
+export { stepsOf } from "../../core/positions.ts";
+
 export type Json = null | boolean | number | string | JsonArray | JsonObject;
 export type JsonArray = readonly Json[];
 export type JsonObject = { readonly [name: string]: Json };
@@ -13,11 +15,6 @@ export function pointer(...steps: readonly (string | number)[]): string {
   return steps
     .map((step) => `/${String(step).replaceAll("~", "~0").replaceAll("/", "~1")}`)
     .join("");
-}
-
-export function stepsOf(path: string): string[] {
-  const steps = path.split("/").slice(1);
-  return steps.map((step) => step.replaceAll("~1", "/").replaceAll("~0", "~"));
 }
 
 export function isArray(value: Json | undefined): value is JsonArray {

@@ -1,4 +1,4 @@
-import type { Lists, Reliance } from "../../core/model.ts";
+import type { Reliance } from "../../core/model.ts";
 import { valueAt } from "./inverse.ts";
 import { isArray, type Json, type PatchOp, stepsOf } from "./patch.ts";
 
@@ -15,19 +15,6 @@ export function relianceOf(
   // Within one patch, an index that an earlier operation has shifted may name a written element.
   const shiftsOne = (op: PatchOp) => writtenBy(op, shown).some(isWritten);
   return later.some((op) => usesOne(op) || shiftsOne(op)) ? "meaning" : "none";
-}
-
-/** A patch with a `test` says for itself what it relies on. */
-export function listsOf(ops: readonly PatchOp[], shown: () => Json | undefined): Lists {
-  const paths = ops.flatMap((op) =>
-    op.op === "move" || op.op === "copy" ? [op.from, op.path] : [op.path],
-  );
-  const indexed = paths.flatMap((path) =>
-    [...path.matchAll(/\/\d+(?=\/|$)/g)].map(({ index }) => path.slice(0, index)),
-  );
-  const shifted = ops.flatMap(placesOf).flatMap((path) => arrayAround(path, shown) ?? []);
-  const isGuarded = ops.some((op) => op.op === "test");
-  return { shifted: [...new Set(shifted)], indexed: isGuarded ? [] : [...new Set(indexed)] };
 }
 
 function writtenBy(op: PatchOp, shown: () => Json | undefined): string[] {

@@ -3,6 +3,7 @@ package tessera.client;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -272,10 +273,30 @@ final class EditSubmission extends RetryingRequest {
       freeSlot(true);
     }
     switch (answer.status) {
-      case "confirmed" -> finish(new Outcome.Confirmed(n, answer.seqs));
+      case "confirmed" -> onConfirmed(answer.seqs);
       case "rejected" -> onRejected(answer);
       default -> onInvalid(link, answer);
     }
+  }
+
+  /** The answer does not say which try was applied. If the history cannot either, n stands. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Its failure is handled.
+  private void onConfirmed(Map<String, Long> seqs) {
+    var confirmed = new Outcome.Confirmed(n, seqs);
+    if (earlierTries.isEmpty()) {
+      finish(confirmed);
+      return;
+    }
+    long seq = confirmed.seq(board);
+    edits
+        .queries
+        .history(board, seq - 1, 1)
+        .exceptionally(failure -> List.of())
+        .thenAccept(
+            page -> {
+              boolean isFound = !page.isEmpty() && page.get(0).seq() == seq;
+              finish(isFound ? new Outcome.Confirmed(page.get(0).n(), seqs) : confirmed);
+            });
   }
 
   /**
@@ -356,8 +377,7 @@ final class EditSubmission extends RetryingRequest {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
   private void searchHistory(ServerLink link) {
-    var search =
-        new HistorySearch(edits, link.subject(), allNumbers(), firstAtMillis, link.serverMillis());
+    var search = new HistorySearch(edits, link.subject(), allNumbers(), firstAtMillis);
     Pipeline pipeline = orderedBoards.size() == 1 ? edits.pipelineOf(board) : null;
     if (pipeline != null) {
       seqsBefore[0] = Math.max(seqsBefore[0], pipeline.clearSeq);

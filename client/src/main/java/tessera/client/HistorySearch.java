@@ -1,7 +1,5 @@
 package tessera.client;
 
-import static java.util.concurrent.TimeUnit.DAYS;
-
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,17 +24,11 @@ final class HistorySearch {
    */
   private static final long CLOCK_SLACK_MILLIS = 300_000;
 
-  /**
-   * Less is enough where the edit is also too young for the board's retention to have dropped it.
-   */
-  private static final long YOUNG_SLACK_MILLIS = 1_000;
-
   private final EditQueue edits;
   private final Queries queries;
   private final String subject;
   private final List<Long> numbers;
   private final long atMillis;
-  private final long nowMillis;
   private final Map<String, Long> seqs = new LinkedHashMap<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
@@ -47,18 +39,15 @@ final class HistorySearch {
   private boolean isPastGap;
 
   private long foundN;
-  private long slackMillis;
   private long clearSeq;
   private boolean isPastOpenEdit;
 
-  HistorySearch(
-      EditQueue edits, String subject, List<Long> numbers, long atMillis, long nowMillis) {
+  HistorySearch(EditQueue edits, String subject, List<Long> numbers, long atMillis) {
     this.edits = edits;
     this.queries = edits.queries.untilClosed();
     this.subject = subject;
     this.numbers = numbers;
     this.atMillis = atMillis;
-    this.nowMillis = nowMillis;
   }
 
   /** Looks on each board in turn, after the seq given for it. */
@@ -78,7 +67,6 @@ final class HistorySearch {
   private void searchNextBoard(List<String> boards, long[] seqsBefore) {
     int next = searched++;
     isPastGap = false;
-    slackMillis = CLOCK_SLACK_MILLIS;
     if (seqs.size() == boards.size()) {
       outcome.complete(new Outcome.Confirmed(foundN, Collections.unmodifiableMap(seqs)));
     } else if (next == boards.size()) {
@@ -150,18 +138,14 @@ final class HistorySearch {
     return queries
         .retention(board, "GET", "")
         .thenCompose(
-            kept -> {
-              if (nowMillis - atMillis + CLOCK_SLACK_MILLIS < DAYS.toMillis(kept.retainDays())) {
-                slackMillis = YOUNG_SLACK_MILLIS;
-              }
-              return kept.oldestSeq() - 1 > afterSeq
-                  ? queries.history(board, kept.oldestSeq() - 1, PAGE_EVENTS)
-                  : CompletableFuture.failedFuture(failure);
-            });
+            kept ->
+                kept.oldestSeq() - 1 > afterSeq
+                    ? queries.history(board, kept.oldestSeq() - 1, PAGE_EVENTS)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private boolean isOlder(Event.Applied other) {
-    return other.time() != 0 && other.time() < atMillis - slackMillis;
+    return other.time() != 0 && other.time() < atMillis - CLOCK_SLACK_MILLIS;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Its failure becomes the outcome.

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EditQueueTest {
   private static final Edit EAST = Edit.on("east", "[1]");
@@ -98,8 +100,86 @@ final class EditQueueTest {
     assertThat(retry.text()).contains("\"retries\":[{\"client\":\"me\",\"n\":1}]");
     assertThat(retry.number("settled")).isZero();
     retry.confirm("east", 1);
+    world.next().answer("'events':[{'seq':1,'client':'me','n':3}]");
     unused = session.edit(EAST);
     assertThat(world.next().number("settled")).isEqualTo(3);
+  }
+
+  @Test
+  void aRetryThatItsEarlierTryConfirmsHasTheNumberOfThatTry() {
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "");
+    world.next().fail("rejected", "held");
+    world.next().confirm("east", 4);
+
+    world.next().answer("'events':[{'seq':4,'client':'me','n':1}]");
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 4L)));
+  }
+
+  @Test
+  void aConfirmedRetryStaysConfirmedIfTheSessionClosesBeforeItsNumberIsKnown() {
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "");
+    world.next().fail("rejected", "held");
+    world.next().confirm("east", 4);
+
+    session.close();
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(2, Map.of("east", 4L)));
+  }
+
+  @Test
+  void failedHttpRequestsDoNotKeepAnEditOnASilentServer() {
+    var unused = session.edit(EAST);
+    ScriptedEnvironment.Request first = world.next();
+    world.server("s1").paused = true;
+
+    for (int i = 0; i < 20; i++) {
+      first.socket().say("'type':'answer','ref':999,'status':'unknown','reason':'unreachable'");
+      world.pass(50);
+    }
+
+    assertThat(world.requests).extracting(ScriptedEnvironment.Request::server).contains("s2");
+  }
+
+  @Test
+  void anExpiredEditIsNotCalledFailedIfOnlyAFastClockPutsItAfterTheHistoryThatIsGone() {
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    world.next().fail("invalid", "gone");
+    world.next().answer("'retainDays':7,'oldestSeq':7");
+    long before = ScriptedEnvironment.SERVER_EPOCH_MILLIS - 20_000;
+    world.next().answer("'events':[{'seq':7,'client':'x','n':1,'time':" + before + "}]");
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the session has no seq from before its first edit of a board",
+      withExceptions = AssertionError.class)
+  void aLostEditOfAnUnseenBoardFailsAlthoughNoEarlierEditIsKept() {
+    var outcome = session.edit(EAST);
+    boolean wasSent = false;
+
+    while (!outcome.isDone()) {
+      ScriptedEnvironment.Request request = world.next();
+      if (request.is("edit")) {
+        request.fail(wasSent ? "invalid" : "unknown", wasSent ? "expired" : "");
+        wasSent = true;
+      } else if (request.is("read")) {
+        request.answer("'board':'east','seq':5,'hash':'h','view':1,'state':{}");
+      } else if (request.text().contains("retention")) {
+        request.answer("'retainDays':7,'oldestSeq':6");
+      } else if (request.text().contains("after=5")) {
+        request.answer("'events':[]");
+      } else {
+        request.fail("invalid", "gone");
+      }
+    }
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Failed.class);
   }
 
   @Test
@@ -364,7 +444,7 @@ final class EditQueueTest {
 
     world.next().fail("invalid", "gone");
     world.next().answer("'retainDays':7,'oldestSeq':7");
-    long before = ScriptedEnvironment.SERVER_EPOCH_MILLIS - 10_000;
+    long before = ScriptedEnvironment.SERVER_EPOCH_MILLIS - 310_000;
     world.next().answer("'events':[{'seq':7,'client':'x','n':1,'time':" + before + "}]");
 
     assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Failed.class);
@@ -522,6 +602,55 @@ final class EditQueueTest {
     for (String ops : List.of("", "{}", "[1", "[1],\"south\":[2]", "[] []")) {
       assertThatThrownBy(() -> Edit.on("east", ops)).isInstanceOf(IllegalArgumentException.class);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the search trusts the edit's time to within five minutes",
+      withExceptions = AssertionError.class)
+  void anExpiredEditIsNotCalledFailedIfItsClockWasTenMinutesFast() {
+    world.clockErrorMillis = 600_000;
+    var outcome = expireAnEditSentAfterSeqFive();
+
+    // The edit has seq 6, which is no longer kept.
+    world.next().fail("invalid", "gone");
+    world.next().answer("'retainDays':7,'oldestSeq':7");
+    long later = ScriptedEnvironment.SERVER_EPOCH_MILLIS + world.millis;
+    world.next().answer("'events':[{'seq':7,'client':'x','n':1,'time':" + later + "}]");
+
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a confirmation does not say which try was applied",
+      withExceptions = AssertionError.class)
+  void aRetryThatItsEarlierTryConfirmsHasThatNumberWithoutTheHistory() {
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "");
+    world.next().fail("rejected", "held");
+
+    world.next().confirm("east", 4);
+    world.next().fail("invalid", "gone");
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 4L)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each request makes one attempt, and only 32 are open at a time",
+      withExceptions = AssertionError.class)
+  void requestsForThousandsOfBoardsThatAreDownEndWithThePatience() {
+    var pages = IntStream.range(0, 2_000).mapToObj(i -> session.history("b" + i, 0, 1)).toList();
+
+    while (world.millis < ScriptedEnvironment.PATIENCE.toMillis() + 10_000) {
+      world.pass(1_000);
+      for (int open = world.requests.size(); open > 0; open--) {
+        world.next().fail("refused", "no_majority");
+      }
+    }
+
+    assertThat(pages.stream().filter(page -> !page.isDone()).count()).as("open requests").isZero();
   }
 
   /** The board is then read at seq 7, and the next request is for its history. */

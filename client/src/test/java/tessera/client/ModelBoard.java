@@ -11,6 +11,7 @@ final class ModelBoard {
 
   final List<Integer> applied = new ArrayList<>();
   private final TreeMap<Long, String> outcomes = new TreeMap<>();
+  private final List<Long> numbers = new ArrayList<>();
   private long settled;
 
   static Edit edit(int value) {
@@ -19,6 +20,9 @@ final class ModelBoard {
 
   /** Puts an attempt into the board's order, and returns its answer. */
   String judge(Request attempt, boolean isHeld) {
+    if (attempt.is("http")) {
+      return historyFor(attempt);
+    }
     long n = attempt.number("n");
     String outcome = outcomes.get(n);
     if (outcome != null) {
@@ -31,9 +35,17 @@ final class ModelBoard {
     }
     outcome = isHeld ? HELD : apply(Integer.parseInt(attempt.text().replaceAll(".*\\[|].*", "")));
     outcomes.put(n, outcome);
+    if (numbers.size() < applied.size()) {
+      numbers.add(n);
+    }
     settled = Math.max(settled, attempt.number("settled"));
     outcomes.headMap(settled, true).clear();
     return outcome;
+  }
+
+  private String historyFor(Request request) {
+    int after = Integer.parseInt(request.text().replaceAll(".*after=|&.*", ""));
+    return "'events':[{'seq':" + (after + 1) + ",'client':'me','n':" + numbers.get(after) + "}]";
   }
 
   private String apply(int value) {

@@ -170,7 +170,7 @@ final class PipelineTest {
 
     while (!outcomes.get(outcomes.size() - 1).isDone()) {
       Request request = world.next();
-      request.answer(board.judge(request, request.number("n") % 10 == 0));
+      request.answer(board.judge(request, request.is("edit") && request.number("n") % 10 == 0));
       requests++;
     }
 

@@ -30,7 +30,9 @@ public final class AnswerCodec {
     LISTING,
     BATCH,
     LACKING,
-    EDITS
+    EDITS,
+    REDO_POINT,
+    EXPIRED_HISTORY
   }
 
   private AnswerCodec() {}
@@ -60,7 +62,10 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Edits edits) {
       out.choice(Kind.EDITS).list(edits.events(), EventCodec::writeEdit);
     } else if (answer instanceof Answer.Lacking lacking) {
-      out.choice(Kind.LACKING).number(lacking.lastOrdinal()).flag(lacking.isGone());
+      out.choice(lacking.isExpired() ? Kind.EXPIRED_HISTORY : Kind.LACKING);
+      out.number(lacking.lastOrdinal()).flag(lacking.isGone());
+    } else if (answer instanceof Answer.RedoPoint point) {
+      point.write(out.choice(Kind.REDO_POINT));
     } else if (answer instanceof Answer.Created created) {
       out.choice(Kind.CREATED).flag(created.fresh());
     } else if (answer instanceof Answer.Cut cut) {
@@ -133,7 +138,9 @@ public final class AnswerCodec {
       case REACHED -> new Answer.Reached(in.number());
       case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
       case UNTIMED_EDITS -> new Answer.Edits(in.list(EventCodec::readUntimedEdit));
+      case EXPIRED_HISTORY -> new Answer.Lacking(in.number(), in.flag(), true);
       case LACKING -> new Answer.Lacking(in.number(), in.flag());
+      case REDO_POINT -> Answer.RedoPoint.read(in);
       case CREATED -> new Answer.Created(in.flag());
       case WATCHING -> new Answer.Watching();
       case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));

@@ -1,5 +1,6 @@
 package tessera.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,8 +94,17 @@ public sealed interface Command extends Request {
   /** Tells a server of this cluster about rivals that the directory is unable to record. */
   record SpreadFence(long cluster, List<Standing> rivals) implements Command {}
 
-  /** Asks a server of another cluster for its {@link Report.ServerHoldings}. */
-  record ShowHoldings() implements Command {}
+  /**
+   * Asks a server of another cluster for its {@link Report.ServerHoldings}.
+   *
+   * @param sealsThrough the highest group whose deletion is of interest, or null for any
+   */
+  record ShowHoldings(@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer sealsThrough)
+      implements Command {
+    public ShowHoldings() {
+      this(null);
+    }
+  }
 
   /**
    * Asks whether a server may join this cluster by itself. If it may, the answer is the {@link
@@ -159,6 +169,44 @@ public sealed interface Command extends Request {
   /** Asks another server for its own {@link Report.Copies}. */
   record ListCopies() implements Command {}
 
+  /** A step by which a server duplicates a kept copy on another. */
+  sealed interface Duplication extends Command {
+    String board();
+  }
+
+  /**
+   * Asks what another server has of a kept copy. If anything, that is a {@link Report.CopyHeld}.
+   */
+  record CheckCopy(String board) implements Duplication {}
+
+  /**
+   * Begins a transfer if the answer is {@link Answer.Reached}. It is {@link Answer.Created} if the
+   * server has the copy, or is getting it from another.
+   *
+   * @param transfer tells this transfer from all others
+   */
+  record OfferCopy(
+      String board,
+      String transfer,
+      String original,
+      long setAsideAt,
+      long bytes,
+      boolean isPacked,
+      boolean wasIntact)
+      implements Duplication {}
+
+  /** Continues a transfer. Pieces are numbered from 0, and each gets {@link Answer.Reached}. */
+  record CopyPiece(String board, String transfer, int number, CopyPiece.Kind kind, byte[] bytes)
+      implements Duplication {
+    /** What the bytes are. */
+    public enum Kind {
+      CHECKPOINT,
+      RECORDS,
+      HISTORY,
+      END
+    }
+  }
+
   /** A read-only query from one server to a keeper of the whole directory. */
   sealed interface Inquiry extends Command {}
 
@@ -200,6 +248,15 @@ public sealed interface Command extends Request {
 
   /** Asks for the {@link Report.Sites} of the servers that may have a kept copy. */
   record LocateCopy(String board) implements Inquiry {}
+
+  /**
+   * Asks the directory itself whether there is no such kept copy, given that these servers lack it.
+   * If that is not certain, the answer is a refusal.
+   */
+  record DenyCopy(String board, List<ServerId> lacking) implements Inquiry {}
+
+  /** Asks for the {@link Report.CopyPlan} for some of a lane's kept copies. */
+  record PlanCopies(ServerId lane, List<String> boards) implements Inquiry {}
 
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}

@@ -72,6 +72,14 @@ public sealed interface Event {
       List<String> with,
       long timeMillis)
       implements Event {
+    public EditId id() {
+      return new EditId(subject, client, n);
+    }
+
+    public Edit withOps(byte[] other) {
+      return new Edit(board, seq, hash, view, subject, client, n, other, with, timeMillis);
+    }
+
     public Edit at(long otherSeq) {
       return at(board, otherSeq);
     }
@@ -87,7 +95,19 @@ public sealed interface Event {
   record View(String board, long view, long seq, List<ServerId> members) implements Event {}
 
   /** This server has lost contact with the board's majority. */
-  record Stalled(String board, String reason) implements Event {}
+  record Stalled(String board, String reason) implements Event {
+    private static final String AHEAD = "the board has gone on without seq ";
+
+    /** The board works, but has not reached a {@code seq} that the watcher has seen. */
+    public static Stalled ahead(String board, long seq) {
+      return new Stalled(board, AHEAD + seq + ", which this watch has seen: load the board afresh");
+    }
+
+    /** Returns whether the event is one that {@link #ahead} makes, on any server. */
+    public static boolean isAhead(Event event) {
+      return event instanceof Stalled stalled && stalled.reason.startsWith(AHEAD);
+    }
+  }
 
   /**
    * The watch's last event: the board was deleted, or the replica of a local watch has moved to

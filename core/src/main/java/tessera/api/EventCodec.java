@@ -84,12 +84,12 @@ public final class EventCodec {
     out.number(edit.n()).bytes(edit.opsJson()).list(edit.with(), (board, to) -> to.string(board));
   }
 
-  static void writeEdit(Event.Edit edit, Encoder out) {
+  public static void writeEdit(Event.Edit edit, Encoder out) {
     writeUntimedEdit(edit, out);
     out.number(edit.timeMillis());
   }
 
-  static Event.Edit readEdit(Decoder in) {
+  public static Event.Edit readEdit(Decoder in) {
     return readEdit(in, true);
   }
 
@@ -112,11 +112,11 @@ public final class EventCodec {
         hasTime ? in.number() : 0);
   }
 
-  static void writeHash(StateHash hash, Encoder out) {
+  public static void writeHash(StateHash hash, Encoder out) {
     out.fixed64(hash.high()).fixed64(hash.low());
   }
 
-  static StateHash readHash(Decoder in) {
+  public static StateHash readHash(Decoder in) {
     return new StateHash(in.fixed64(), in.fixed64());
   }
 

@@ -9,13 +9,18 @@ import tessera.base.CopyRoom;
  * looks at the sum, and takes that back if it is too much. So two lanes never get the same room.
  */
 final class LaneCopyRoom implements CopyRoom {
+  /** The rationed purposes share this fraction of the room. */
+  private static final int ROOM_PER_RATION = 4;
+
   private final ServerHeap heap;
   private final ServerHeap.Count used;
+  private final ServerHeap.Count rationed;
   private final Map<Purpose, ServerHeap.Count> overdrafts = new HashMap<>();
 
   LaneCopyRoom(ServerHeap heap, ServerHeap.Count used) {
     this.heap = heap;
     this.used = used;
+    this.rationed = heap.exactCount("rationed copies");
   }
 
   @Override
@@ -36,7 +41,7 @@ final class LaneCopyRoom implements CopyRoom {
     public boolean tryHold(long bytes) {
       long before = held;
       count(bytes);
-      if (bytes <= before || isOverdrawn || used.total() <= heap.limitOfCopies()) {
+      if (bytes <= before || isOverdrawn || isWithinLimits()) {
         return true;
       }
       isOverdrawn = true;
@@ -56,8 +61,15 @@ final class LaneCopyRoom implements CopyRoom {
       }
     }
 
+    private boolean isWithinLimits() {
+      long limit = heap.limitOfCopies();
+      return used.total() <= limit
+          && (!purpose.isRationed() || rationed.total() <= limit / ROOM_PER_RATION);
+    }
+
     private void count(long bytes) {
       used.add(bytes - held);
+      rationed.add(purpose.isRationed() ? bytes - held : 0);
       held = bytes;
     }
 

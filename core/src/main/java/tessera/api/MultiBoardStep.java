@@ -38,7 +38,7 @@ public sealed interface MultiBoardStep extends Request {
   static boolean seekId(Decoder in) {
     int kind = in.int31();
     in.skipBytes();
-    return kind != 2 && kind != 3 && kind != 13;
+    return kind != 2 && kind != 3 && kind != 13 && kind != 20;
   }
 
   static MultiBoardStep read(Decoder in) {
@@ -90,6 +90,7 @@ public sealed interface MultiBoardStep extends Request {
           new Inquire(board, EditId.read(in), kind == 14 ? in.fixed64() : Fingerprint.NONE);
       case 8 -> new Verify(board, EditId.read(in), in.fixed64(), in.number());
       case 16 -> new LookUp(board, EditId.read(in), in.fixed64());
+      case 20 -> new HandOver(board, in.list(HandOver.Move::read));
       default -> throw new MalformedException("unknown step " + kind);
     };
   }
@@ -170,6 +171,11 @@ public sealed interface MultiBoardStep extends Request {
       this(board, null, vote, timestamp);
     }
 
+    /** Whether it commits a read's fence. Only the id of a read has no subject. */
+    public boolean asksForCopy() {
+      return eras == null && id != null && id.subject().isEmpty();
+    }
+
     @Override
     public void write(Encoder out) {
       out.number(id == null ? 2 : eras == null ? 5 : 10).string(board);
@@ -229,8 +235,8 @@ public sealed interface MultiBoardStep extends Request {
 
   /**
    * Asks a voter whether an edit is committed there. The answer is {@link Answer.Reached} if it is,
-   * {@link Answer.Verdict#WAIT} if it is held and undecided, and otherwise {@link
-   * Answer.Verdict#RELEASE}. It changes nothing.
+   * or is settled and so may have been, {@link Answer.Verdict#WAIT} if it is held and undecided,
+   * and otherwise {@link Answer.Verdict#RELEASE}. It changes nothing.
    */
   record Inquire(String board, EditId id, long fingerprint) implements MultiBoardStep {
     @Override
@@ -257,8 +263,8 @@ public sealed interface MultiBoardStep extends Request {
   }
 
   /**
-   * Asks a decider for an edit's outcome, for an attempt that cannot itself be made. The answer is
-   * that outcome, a refusal, or {@link Answer.Verdict#RELEASE} if the decider has none to give. It
+   * Asks a board for an edit's outcome, for an attempt that cannot itself be made. The answer is
+   * that outcome, a refusal, or {@link Answer.Verdict#RELEASE} if the board has none to give. It
    * changes nothing, and is never logged.
    */
   record LookUp(String board, EditId id, long fingerprint) implements MultiBoardStep {
@@ -266,6 +272,35 @@ public sealed interface MultiBoardStep extends Request {
     public void write(Encoder out) {
       id.write(out.number(16).string(board));
       out.fixed64(fingerprint);
+    }
+  }
+
+  /**
+   * Gives a voter the outcomes of its edits, from a board that is being deleted. The answer is
+   * {@link Answer.Reached}.
+   */
+  record HandOver(String board, List<Move> moves) implements MultiBoardStep {
+    /** A confirmed multi-board edit. */
+    public record Move(EditId id, long atMillis, long fingerprint, Answer.Confirmed outcome) {
+      private static Move read(Decoder in) {
+        EditId id = EditId.read(in);
+        long atMillis = in.number();
+        long fingerprint = in.fixed64();
+        if (AnswerCodec.read(in) instanceof Answer.Confirmed outcome) {
+          return new Move(id, atMillis, fingerprint, outcome);
+        }
+        throw new MalformedException("not a confirmation");
+      }
+
+      private void write(Encoder out) {
+        id.write(out);
+        AnswerCodec.write(outcome, out.number(atMillis).fixed64(fingerprint));
+      }
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(20).string(board).list(moves, Move::write);
     }
   }
 

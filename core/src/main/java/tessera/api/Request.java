@@ -18,6 +18,7 @@ public sealed interface Request
         Request.Referral,
         Request.Batch,
         Command,
+        Redo,
         MultiBoardStep,
         BackupRequest {
   /**

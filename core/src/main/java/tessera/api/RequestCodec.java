@@ -28,7 +28,8 @@ public final class RequestCodec {
     RETENTION,
     FOLLOWING_EDIT,
     CREATE_RETAINING,
-    RETRYING_EDIT
+    RETRYING_EDIT,
+    REDO
   }
 
   private RequestCodec() {}
@@ -44,9 +45,7 @@ public final class RequestCodec {
       }
       out.string(edit.subject()).string(edit.client());
       out.number(edit.n()).number(edit.atMillis()).number(edit.settled());
-      out.list(
-          edit.parts(),
-          (part, to) -> to.string(part.board()).bytes(part.opsJson()).fixed64(part.fingerprint()));
+      out.list(edit.parts(), RequestCodec::writePart);
     } else if (request instanceof Request.Read read) {
       writeSeq(read.atLeast(), out.choice(Kind.READ).string(read.board()));
     } else if (request instanceof Request.Barrier barrier) {
@@ -76,6 +75,8 @@ public final class RequestCodec {
       out.choice(Kind.BATCH).list(batch.requests(), RequestCodec::write);
     } else if (request instanceof MultiBoardStep step) {
       step.write(out.choice(Kind.STEP));
+    } else if (request instanceof Redo redo) {
+      redo.write(out.choice(Kind.REDO));
     } else if (request instanceof BackupRequest backup) {
       backup.write(out.choice(Kind.ARCHIVAL));
     } else {
@@ -112,6 +113,7 @@ public final class RequestCodec {
           new Request.FoundCluster(in.choice(Request.FoundCluster.Step.values()), in.int31());
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
       case ARCHIVAL -> BackupRequest.read(in);
+      case REDO -> Redo.read(in);
       case STEP -> MultiBoardStep.read(in);
       case COMMAND -> FleetJson.readCommand(in.bytes());
       case REFERRAL -> readReferral(in);
@@ -126,10 +128,18 @@ public final class RequestCodec {
         in.number(),
         in.number(),
         in.number(),
-        in.list(from -> new Request.Part(from.string(), from.bytes(), from.fixed64())),
+        in.list(RequestCodec::readPart),
         follows,
         retries,
         /* isStampedHere= */ false);
+  }
+
+  static void writePart(Request.Part part, Encoder out) {
+    out.string(part.board()).bytes(part.opsJson()).fixed64(part.fingerprint());
+  }
+
+  static Request.Part readPart(Decoder in) {
+    return new Request.Part(in.string(), in.bytes(), in.fixed64());
   }
 
   private static void writeHistory(Request.History history, Encoder out) {

@@ -122,6 +122,11 @@ public final class ServerHeap {
     clientBytes = usedBytes;
   }
 
+  /** Returns whether the clients hold so much that they should be sent little at a time. */
+  public boolean areClientsBacklogged() {
+    return clientBytes.getAsLong() > limitOf(HeapShare.UNSENT) / 4;
+  }
+
   /** Copies and clients draw on the same heap, of which the clients always keep a part. */
   long limitOfCopies() {
     long forClients = Math.max(clientBytes.getAsLong(), (long) (LEAST_FOR_CLIENTS * elasticBytes));
@@ -142,7 +147,7 @@ public final class ServerHeap {
   }
 
   /** Works like {@link #count}, but every change is published at once. */
-  Count exactCount(Object key) {
+  public Count exactCount(Object key) {
     return new Count(key, 0);
   }
 
@@ -183,9 +188,6 @@ public final class ServerHeap {
     }
 
     public long total() {
-      if (lanes == 1) {
-        return own;
-      }
       Object latest = edition;
       if (knownEdition != latest) {
         knownEdition = latest;

@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.log.Ledger;
 import tessera.log.Log;
+import tessera.log.SharedHistory;
 import tessera.runtime.Clock;
 
 /**
@@ -26,7 +28,7 @@ import tessera.runtime.Clock;
  */
 public final class Archive {
   /** The ledgers of the two batches, in the history's namespace. No group's number gives these. */
-  public static final List<Integer> LEDGERS = List.of(Integer.MIN_VALUE, Integer.MIN_VALUE + 1);
+  public static final List<Integer> LEDGERS = SharedHistory.UNWRITTEN;
 
   /** The ledger that has the {@link LaneRecord}, in the same namespace. */
   public static final int TIME_LEDGER = Integer.MAX_VALUE;
@@ -53,6 +55,7 @@ public final class Archive {
   /** Is empty, unless it is being written or could not be. */
   private Batch sealed;
 
+  private @Nullable Batch foundAgain;
   private long openBatch;
   private int imports;
   private boolean hasStarted;
@@ -77,9 +80,19 @@ public final class Archive {
     this.store = new PackStore(folder, settings.blockBytes(), record.lastBatch());
     this.open = new Batch(log, LEDGERS.get(0), this::onInTheWay);
     this.sealed = new Batch(log, LEDGERS.get(1), this::onInTheWay);
+    this.foundAgain = new Batch(log, SharedHistory.FOUND_AGAIN, this::onInTheWay);
     this.runningTime = new RunningTime(log, record, clock);
     this.upkeep =
-        new Upkeep(store, room, this::noteAges, this::surveyItems, settings, log, clock, metrics);
+        new Upkeep(
+            store,
+            room,
+            this::noteAges,
+            this::surveyItems,
+            this::onSurveyed,
+            settings,
+            log,
+            clock,
+            metrics);
     this.flushTimer = clock.timer(this::flush);
     this.added = metrics.counter("archive_edits_total", "Edits that were added to the history.");
     metrics.gauge(
@@ -154,6 +167,11 @@ public final class Archive {
     }
   }
 
+  /** Returns whether the disk, when it was last measured, could spare so many more bytes. */
+  public boolean affords(long bytes) {
+    return upkeep.room().sparesForGood(bytes);
+  }
+
   /** Lets the archive fill its share however little is free, until {@link #endImport}. */
   public void beginImport() {
     room.setImporting(++imports > 0);
@@ -191,11 +209,13 @@ public final class Archive {
 
   void register(ArchiveStream stream) {
     streams.add(stream);
+    store.setSuccessors(stream.id(), stream.successors());
   }
 
   void forget(ArchiveStream stream) {
     if (streams.remove(stream)) {
       upkeep.onErased(stream.id());
+      store.setSuccessors(stream.id(), Successors.NONE);
     }
   }
 
@@ -271,6 +291,16 @@ public final class Archive {
     return items;
   }
 
+  /** Only a survey shows which of the entries that an image of the log has given are needed. */
+  private void onSurveyed() {
+    Batch found = foundAgain;
+    foundAgain = null;
+    if (found != null && !found.buffer().isEmpty()) {
+      List.copyOf(streams).forEach(stream -> stream.takeBack(found.buffer()));
+      afterWritten(found::onWritten);
+    }
+  }
+
   private long backlogBytes() {
     return open.buffer().bytes() + sealed.buffer().bytes();
   }
@@ -316,6 +346,7 @@ public final class Archive {
 
   private void onWritten(long lastBatch) {
     record.setLastBatch(lastBatch);
+    streams.forEach(stream -> stream.onPacked(sealed.buffer(), lastBatch));
     if (isFailing) {
       LOG.info("The history is being written again.");
       isFailing = false;

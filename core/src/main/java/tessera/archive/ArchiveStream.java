@@ -40,6 +40,9 @@ public final class ArchiveStream {
 
   private long floor;
 
+  /** The entries up to this one are gone for their age, and not for lack of room. */
+  private long expiredThrough;
+
   /** The entries that the owner has declared missing, whatever the packs have. */
   private Ranges declared = Ranges.NONE;
 
@@ -48,6 +51,8 @@ public final class ArchiveStream {
 
   /** The entries of which an older pack may have a wrong version. Only the newest one counts. */
   private Ranges replaced = Ranges.NONE;
+
+  private Successors successors = Successors.NONE;
 
   /** Whether the owner has said which ordinal is the last. */
   private boolean isLastKnown;
@@ -91,6 +96,8 @@ public final class ArchiveStream {
         ages.read(in);
       }
       replaced = in.remaining() > 0 ? Ranges.read(in) : Ranges.NONE;
+      expiredThrough = in.remaining() > 0 ? in.number() : 0;
+      successors = in.remaining() > 0 ? Successors.read(in) : Successors.NONE;
       isChecked = false;
       archive.register(this);
     }
@@ -173,6 +180,16 @@ public final class ArchiveStream {
     if (ordinal > floor) {
       change(() -> setFloor(ordinal));
     }
+  }
+
+  /** Works like {@link #raiseFloor}, for entries that are known to be too old. */
+  public void expireThrough(long ordinal) {
+    expiredThrough = Math.max(expiredThrough, ordinal);
+    raiseFloor(ordinal);
+  }
+
+  public long expiredThrough() {
+    return expiredThrough;
   }
 
   /** Notes that nobody could supply those of these entries that are wanted. They stay missing. */
@@ -313,9 +330,10 @@ public final class ArchiveStream {
       unfound = source.unfound;
       lost = source.lost;
       replaced = source.replaced;
-      archive.register(this);
+      successors = source.successors;
       save();
       source.erase();
+      archive.register(this);
     }
   }
 
@@ -335,8 +353,10 @@ public final class ArchiveStream {
     last = 0;
     isLastKnown = false;
     replaced = Ranges.NONE;
+    successors = Successors.NONE;
     lineage = 0;
     floor = 0;
+    expiredThrough = 0;
     elsewhereThrough = 0;
     ages.forgetThrough(Long.MAX_VALUE);
     isChecked = true;
@@ -348,6 +368,22 @@ public final class ArchiveStream {
 
   long id() {
     return id;
+  }
+
+  Successors successors() {
+    return successors;
+  }
+
+  /** Is told of each pack, before the log lets go of the entries in it. */
+  void onPacked(WriteBuffer buffer, long batch) {
+    if (!replaced.isEmpty()) {
+      Ranges ordinals = Ranges.of(buffer.entriesOf(id)).within(replaced);
+      if (!ordinals.isEmpty()) {
+        successors = successors.above(floor).plus(batch, ordinals);
+        archive.register(this);
+        save();
+      }
+    }
   }
 
   void noteAge() {
@@ -388,6 +424,7 @@ public final class ArchiveStream {
     unfound = unseen.plus(unfound.within(supplied));
     lost = lost.within(declared.plus(unfound));
     setFloor(Math.max(floor, item.floor));
+    expiredThrough = Math.max(expiredThrough, item.expiredThrough);
     isUnsaved |= floor != floorBefore || !lost.equals(lostBefore);
     if (isUnsaved && archive.mayUseLog()) {
       save();
@@ -396,6 +433,12 @@ public final class ArchiveStream {
       isChecked = true;
       owner.onMissingChanged();
     }
+  }
+
+  /** Takes those entries of an image of the log that no pack has, and that nothing has replaced. */
+  void takeBack(WriteBuffer found) {
+    Ranges lacking = unfound.minus(supplied).minus(declared).minus(replaced);
+    supply(found.entriesOf(id).stream().filter(it -> lacking.contains(it.ordinal())).toList());
   }
 
   private Ranges existing() {
@@ -470,6 +513,7 @@ public final class ArchiveStream {
       lost.write(out);
       ages.write(out);
       replaced.write(out);
+      successors.write(out.number(expiredThrough));
     }
     return out.toBytes();
   }

@@ -101,6 +101,9 @@ final class Merge implements Task {
       return true;
     } catch (IOException e) {
       writer.abandon();
+      if (packs.size() == 1) {
+        store.reopen(packs.get(0)); // The new file may have taken its name before the failure.
+      }
       throw e;
     }
   }
@@ -111,7 +114,8 @@ final class Merge implements Task {
     Input rival = inputs.peek();
     do {
       Entry entry = input.entries.get(input.index++);
-      if (input.stream != lastStream || entry.ordinal() != lastOrdinal) {
+      if ((input.stream != lastStream || entry.ordinal() != lastOrdinal)
+          && (input.outdated.isEmpty() || !input.outdated.contains(entry.ordinal()))) {
         writer.add(input.stream, entry);
         lastStream = input.stream;
         lastOrdinal = entry.ordinal();
@@ -132,6 +136,7 @@ final class Merge implements Task {
       long floor = floors.applyAsLong(run.stream());
       if (run.last() > floor) {
         input.stream = run.stream();
+        input.outdated = store.successorsOf(run.stream()).outdatedIn(input.pack);
         input.entries = input.cursor.entriesOf(run);
         input.index = (int) Math.max(0, floor - run.after());
       }
@@ -140,13 +145,16 @@ final class Merge implements Task {
   }
 
   private static final class Input implements Comparable<Input> {
+    final Pack pack;
     final PackCursor cursor;
     final int age;
     long stream;
+    Ranges outdated = Ranges.NONE;
     List<Entry> entries = List.of();
     int index;
 
     Input(Pack pack, int age) {
+      this.pack = pack;
       this.cursor = new PackCursor(pack);
       this.age = age;
     }

@@ -4,8 +4,10 @@ import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,6 +34,7 @@ final class PackStore {
   private final int blockBytes;
   private final BlockCodec codec = new BlockCodec();
   private final Set<PackName> overlapping = new HashSet<>();
+  private volatile Map<Long, Successors> successors = Map.of();
   private @Nullable List<Pack> packs;
   private long lastBatch;
   private long damagedPacks;
@@ -115,6 +118,25 @@ final class PackStore {
     }
   }
 
+  /** Any thread may call this. */
+  Successors successorsOf(long stream) {
+    return successors.getOrDefault(stream, Successors.NONE);
+  }
+
+  /** The protocol thread calls this. */
+  void setSuccessors(long stream, Successors now) {
+    if (!successorsOf(stream).equals(now)) {
+      var changed = new HashMap<>(successors);
+      changed.compute(stream, (id, before) -> now.all().isEmpty() ? null : now);
+      successors = changed;
+    }
+  }
+
+  /** Forgets what is known of a pack's file, which may have been replaced. */
+  void reopen(Pack pack) throws IOException {
+    packs().replaceAll(it -> it.equals(pack) ? Pack.found(folder, codec, pack.name()) : it);
+  }
+
   /** Such a pack cannot be merged with others, since the result might get an existing name. */
   boolean overlapsAnother(Pack pack) {
     return overlapping.contains(pack.name());
@@ -158,6 +180,10 @@ final class PackStore {
   /** Writes the buffer as the newest pack, and returns that pack's number. */
   long add(WriteBuffer buffer, int level) throws IOException {
     List<Pack> all = packs();
+    // A full disk does not record the newest number, and that pack may be gone.
+    for (Successors each : successors.values()) {
+      lastBatch = Math.max(lastBatch, each.all().get(each.all().size() - 1).batch());
+    }
     PackWriter writer = writer(new PackName(lastBatch + 1, lastBatch + 1), level);
     try {
       for (long stream : buffer.streams()) {
@@ -203,9 +229,10 @@ final class PackStore {
     Pack.UnreadableException failure = null;
     for (int i = lacking.isEmpty() ? 0 : packs().size(); i > 0 && !lacking.isEmpty(); i--) {
       Pack pack = packs().get(i - 1);
+      Ranges outdated = successorsOf(stream).outdatedIn(pack);
       try {
         for (Run run : pack.runsOf(stream, after, last)) {
-          for (Ranges.Range range : lacking.within(run.ordinals()).ranges()) {
+          for (Ranges.Range range : lacking.within(run.ordinals()).minus(outdated).ranges()) {
             pieces.put(range.after(), new Piece(pack, run, range));
           }
           lacking = lacking.minus(run.ordinals());

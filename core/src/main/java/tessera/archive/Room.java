@@ -39,6 +39,15 @@ record Room(long usedBytes, long limitBytes, long secureBytes, ArchiveFolder.Spa
     return 100 * usedBytes / Math.max(1, mostBytes);
   }
 
+  /**
+   * Returns whether so many bytes that never give way leave the log its headroom, and the archives
+   * the room to double or to fill their share. Bytes that no survey has yet found to be exempt only
+   * make this stricter.
+   */
+  boolean sparesForGood(long bytes) {
+    return space.free() - bytes > headroomOf(space) + Math.min(usedBytes, space.allowed() / 2);
+  }
+
   /** Returns whether a second copy of so many bytes leaves the log enough of the disk. */
   boolean affordsCopyOf(long bytes) {
     return space.free() - bytes > headroomOf(space) / 4;

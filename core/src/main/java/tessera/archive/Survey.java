@@ -36,9 +36,13 @@ final class Survey implements Task {
     /** The ordinal up to which no entry is wanted. */
     long floor;
 
+    /** The ordinal up to which this survey has found the entries too old, or 0. */
+    long expiredThrough;
+
     /** The entries that this pass has met. One that was written twice is counted once. */
     private Ranges counted = Ranges.NONE;
 
+    private Successors successors = Successors.NONE;
     private long bytes;
     private long entriesCut;
     private @Nullable Cut cut;
@@ -80,6 +84,7 @@ final class Survey implements Task {
     void keepAll() {
       floor = formerFloor;
       entriesCut = 0;
+      expiredThrough = 0;
     }
   }
 
@@ -120,7 +125,10 @@ final class Survey implements Task {
       long targetBytes) {
     this.store = store;
     this.room = room;
-    items.forEach(item -> this.items.put(item.stream, item));
+    for (Item item : items) {
+      this.items.put(item.stream, item);
+      item.successors = store.successorsOf(item.stream);
+    }
     this.mayReturn = mayReturn;
     this.lastKnownBatch = lastKnownBatch;
     this.targetBytes = targetBytes;
@@ -161,7 +169,7 @@ final class Survey implements Task {
     for (Run run = cursor.next(); run != null; run = cursor.next()) {
       Item item = items.get(run.stream());
       allBytes += run.storedBytes();
-      wantedBytes += item == null ? countOwnerless(run) : count(run, item);
+      wantedBytes += item == null ? countOwnerless(run) : count(pack, run, item);
       if (item != null && !item.replaced.isEmpty()) {
         shown.merge(item, run.ordinals(), Ranges::plus);
       }
@@ -187,13 +195,14 @@ final class Survey implements Task {
   }
 
   /** Returns how many of the run's bytes are wanted. */
-  private long count(Run run, Item item) {
-    item.unseen = item.unseen.minus(run.ordinals());
+  private long count(Pack pack, Run run, Item item) {
+    item.unseen = item.unseen.minus(run.ordinals().minus(item.successors.outdatedIn(pack)));
     long outlived = Math.min(run.last(), item.outlivedThrough);
     if (outlived > item.floor
         && run.lastMillis() != 0
         && run.lastMillis() < item.retention.expiredBeforeMillis()) {
       item.floor = outlived;
+      item.expiredThrough = outlived;
       needsAnotherPass = true;
     }
     long after = Math.min(Math.max(run.after(), item.floor), run.last());

@@ -42,6 +42,7 @@ final class Upkeep {
   private final Log log;
   private final Runnable noteAges;
   private final Supplier<Map<ArchiveStream, Survey.Item>> items;
+  private final Runnable onSurveyed;
   private final ArchiveSettings settings;
   private final Clock clock;
   private final Clock.Timer timer;
@@ -67,6 +68,7 @@ final class Upkeep {
       SharedRoom shared,
       Runnable noteAges,
       Supplier<Map<ArchiveStream, Survey.Item>> items,
+      Runnable onSurveyed,
       ArchiveSettings settings,
       Log log,
       Clock clock,
@@ -77,6 +79,7 @@ final class Upkeep {
     this.log = log;
     this.noteAges = noteAges;
     this.items = items;
+    this.onSurveyed = onSurveyed;
     this.settings = settings;
     this.clock = clock;
     this.timer = clock.timer(this::wake);
@@ -211,6 +214,7 @@ final class Upkeep {
         () -> {
           unreadablePacks = survey.unreadablePacks();
           asked.forEach(ArchiveStream::onSurveyed);
+          onSurveyed.run();
           onCut(survey.entriesCut());
           run(new Sweep(store, shared, survey, targetBytes), () -> 0, () -> look(false));
         });

@@ -113,7 +113,27 @@ public final class Backup {
     // contain a move to a board that was created since the last listing. That board's
     // copy could contain another such move, and so on, so its history, which is
     // short, is read from the start.
-    copyTheRest(false, () -> list(() -> copyTheRest(true, this::markAll)));
+    copyTheRest(false, this::copyNewcomers);
+  }
+
+  /** A frozen replica gets another name when it is set aside, which only a new list shows. */
+  private void copyNewcomers() {
+    list(
+        () -> {
+          List<String> kept = boardBackups.keySet().stream().filter(KeptCopyName::matches).toList();
+          copyTheRest(
+              true,
+              () -> {
+                // Any deletion of a board that was noticed so far happened before every mark.
+                boolean hasAll = boardBackups.keySet().containsAll(kept);
+                retryReason = hasAll ? "" : "a kept copy was renamed or deleted";
+                for (BoardBackup copy :
+                    boardBackups.values().stream().filter(BoardBackup::lacksApp).toList()) {
+                  copyAgain(copy, "the app of " + copy.name() + " was not known");
+                }
+                continueOrRetry(this::markAll);
+              });
+        });
   }
 
   private void list(Runnable then) {
@@ -130,7 +150,9 @@ public final class Backup {
             BoardBackup boardBackup = known.get(board.spec().name());
             boardBackups.put(
                 board.spec().name(),
-                boardBackup != null ? boardBackup : new BoardBackup(board.spec()));
+                boardBackup != null
+                    ? boardBackup.listedAgainAs(board.spec())
+                    : new BoardBackup(board.spec()));
           }
           missing.keySet().retainAll(boardBackups.keySet());
           boardBackups.keySet().removeAll(missing.keySet());
@@ -165,7 +187,6 @@ public final class Backup {
 
   /** Marks all boards before reading any history, so that the marks are close together in time. */
   private void markAll() {
-    retryReason = ""; // Any deletion noticed so far happened before every mark.
     forEach(
         boardBackups.values(),
         (boardBackup, next) -> mark(boardBackup, next, next),

@@ -40,7 +40,7 @@ public record BackupManifest(
    * A board's history.
    *
    * @param records the numbers of its {@link HistoryRecords}, oldest first
-   * @param isWhole whether it has all edits up to the cut that the cluster had
+   * @param isWhole whether it has all edits up to the cut that the cluster had, or should have had
    */
   public record History(List<Integer> records, boolean isWhole) {
     private static History read(Decoder in) {

@@ -152,14 +152,16 @@ public final class BackupRequestHandler {
       return RoutingRefusals.catchingUp("this server has just given up the whole directory");
     } else if (mirror.directory().whyIncomplete().isPresent()) {
       return RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow());
-    } else if (unread.isPresent()) {
+    } else if (unread.isPresent() && list.isForOldCommand()) {
       return RoutingRefusals.catchingUp(
           "%s has not been able to read the kept copy %s: see its log, or delete the copy"
               .formatted(unread.get().server(), unread.get().board()));
     }
+    // A copy that has not been read is listed without an app.
     Stream<Answer.Listing.Entry> kept =
         copies.stream()
-            .filter(copy -> !copy.app().isEmpty() && copy.board().compareTo(list.after()) > 0)
+            .filter(copy -> copy.seq() == null || !copy.app().isEmpty())
+            .filter(copy -> copy.board().compareTo(list.after()) > 0)
             .map(BackupRequestHandler::describe);
     return new Answer.Listing(
         Stream.concat(boardsOf(list), kept)

@@ -31,10 +31,10 @@ final class BoardBackup {
 
   private record Applied(Move move, long seq) {}
 
-  private final BoardSpec spec;
   private final Map<Move, Long> seqs = new HashMap<>();
   private final ArrayDeque<Applied> beyondCut = new ArrayDeque<>(0);
   private final List<Integer> records = new ArrayList<>(2);
+  private BoardSpec spec;
   private long copySeq;
   private StateHash copyHash = StateHash.ZERO;
   private long readSeq;
@@ -48,6 +48,16 @@ final class BoardBackup {
 
   String name() {
     return spec.name();
+  }
+
+  /** A list has a kept copy's app only once its server has read the copy through. */
+  boolean lacksApp() {
+    return spec.app().isEmpty();
+  }
+
+  BoardBackup listedAgainAs(BoardSpec listed) {
+    spec = lacksApp() ? listed : spec;
+    return this;
   }
 
   /** Returns an empty state for the same board, as if it had never been copied. */

@@ -8,6 +8,7 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BackupRequest.ReadHistory;
 import tessera.api.Event;
+import tessera.api.HistoryGaps;
 import tessera.api.HistoryItem;
 import tessera.api.Report;
 import tessera.routing.RoutingRefusals;
@@ -21,8 +22,11 @@ final class HistoryBackup {
   private final Consumer<BackupManifest.History> done;
   private final List<Integer> records = new ArrayList<>();
 
-  /** Whether a silent server may have edits that were passed over. */
+  /** Whether the cluster may have edits that were passed over. */
   private boolean isInDoubt;
+
+  private boolean hasLoss;
+  private long lastSaved;
 
   HistoryBackup(
       ClusterClient cluster,
@@ -48,8 +52,8 @@ final class HistoryBackup {
           if (answer instanceof Answer.Edits page) {
             onPage(seq, page.events().stream().filter(it -> it.seq() <= cutSeq).toList());
           } else if (isGone(answer)) {
-            isInDoubt |= answer instanceof Answer.Refused;
-            onGoneAfter(seq);
+            hasLoss |= HistoryGaps.isLoss(answer);
+            onGap(seq, HistoryGaps.endOf(answer));
           } else {
             finish(false);
           }
@@ -79,17 +83,19 @@ final class HistoryBackup {
       reached = edit.seq();
     }
     append(items);
+    lastSaved = reached;
     readAfter(reached);
   }
 
   /** If expiry has overtaken this backup, what it has saved so far would leave a gap. */
-  private void onGoneAfter(long seq) {
-    Runnable skip = () -> skipWhatIsGoneAfter(seq);
+  private void onGap(long seq, long end) {
+    isInDoubt |= end <= seq;
+    Runnable skip = end > seq ? () -> readAfter(end) : () -> guessEndOfGap(seq);
     if (records.isEmpty() || isInDoubt) {
       skip.run();
     } else {
       probe(
-          seq - 1,
+          lastSaved - 1,
           () -> {
             records.clear();
             skip.run();
@@ -98,8 +104,11 @@ final class HistoryBackup {
     }
   }
 
-  /** One replica's oldest edit usually ends the gap, but another may keep older ones. */
-  private void skipWhatIsGoneAfter(long seq) {
+  /**
+   * Searches for an end that the servers have not told, as when one is silent. It may pass over
+   * edits. One replica's oldest edit usually ends the gap, but another may keep older ones.
+   */
+  private void guessEndOfGap(long seq) {
     cluster.ask(
         new BackupRequest.Retain(board, 0),
         answer -> {
@@ -112,7 +121,7 @@ final class HistoryBackup {
         });
   }
 
-  /** Searches in doubling steps, so that a later gap does not hide the edits before it. */
+  /** Searches in doubling steps, so that a later gap seldom hides the edits before it. */
   private void findEndOfGap(long gone, long kept, long step) {
     if (kept - gone <= 1) {
       readAfter(kept);
@@ -153,6 +162,7 @@ final class HistoryBackup {
     if (isWhole || !records.isEmpty()) {
       append(List.of(new HistoryItem.End(cutSeq)));
     }
-    done.accept(new BackupManifest.History(List.copyOf(records), isWhole && !isInDoubt));
+    done.accept(
+        new BackupManifest.History(List.copyOf(records), isWhole && !isInDoubt && !hasLoss));
   }
 }

@@ -4,9 +4,12 @@ import static tessera.backup.BackupException.expect;
 
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.HistoryItem;
 
 /**
  * Uploads one board's history, from where its replicas have got to. It holds one page at a time.
@@ -54,9 +57,29 @@ final class HistoryRestore {
     cluster.ask(new BackupRequest.LoadHistory(board, origin, offset, piece), this::onAnswer);
   }
 
+  /** The run that opened the board may have left out the history, so only a read can tell. */
+  private void askForLastEdit() {
+    List<Integer> all = archive.manifest().historyOf(board).records();
+    OptionalLong last = OptionalLong.empty();
+    for (int i = all.size() - 1; i >= 0 && last.isEmpty(); i--) {
+      last =
+          HistoryRecords.itemsIn(archive.records().apply(all.get(i)), board).stream()
+              .filter(HistoryItem.Applied.class::isInstance)
+              .mapToLong(HistoryItem::last)
+              .max();
+    }
+    last.ifPresentOrElse(
+        seq ->
+            cluster.ask(
+                new BackupRequest.ReadHistory(board, seq - 1, 1),
+                answer ->
+                    done.accept(answer instanceof Answer.Edits read && !read.events().isEmpty())),
+        () -> done.accept(true));
+  }
+
   private void onAnswer(Answer answer) {
     if (answer instanceof Answer.Created) {
-      done.accept(true);
+      askForLastEdit();
     } else if (answer instanceof Answer.Invalid invalid
         && invalid.reason() == Answer.Invalid.Reason.MALFORMED) {
       done.accept(false);

@@ -15,6 +15,9 @@ import tessera.runtime.Clock;
  * do not see the reservation, so it is given up if they turn out to have taken that room. That is
  * done only once, and never in a repair, since the board may itself have filled the room on its way
  * through a larger state.
+ *
+ * <p>It is also given up if the newcomer waits for memory and the board has shrunk meanwhile. The
+ * newcomer then begins again from a snapshot, and need not pass through the larger state.
  */
 final class Arrivals {
   /** This leaves time for a search for another server. */
@@ -42,18 +45,19 @@ final class Arrivals {
     reserved.keySet().retainAll(kept);
   }
 
+  boolean isEmpty() {
+    return reserved.isEmpty();
+  }
+
   /** Returns whether all of these servers have room reserved. */
-  boolean reserveOn(List<ServerId> newcomers, long bytes, MoveNeed need) {
+  boolean reserveOn(List<ServerId> newcomers, long bytes, MoveNeed need, boolean hasShrunk) {
     for (ServerId server : newcomers) {
       if (!reserved.containsKey(server)) {
         boolean mayTry = !server.equals(outgrown) || clock.nanos() >= retryNanos;
         if (mayTry && memory.reserveOn(server, bytes, need)) {
           reserved.put(server, bytes);
         }
-      } else if (need != MoveNeed.REPAIR
-          && !server.equals(outgrown)
-          && group.lacksMemoryAt(server)
-          && memory.isOutgrown(server, bytes)) {
+      } else if (group.lacksMemoryAt(server) && (hasShrunk || hasLostRoom(server, bytes, need))) {
         memory.releaseOn(server, reserved.remove(server));
         outgrown = server;
         int spread = Math.floorMod(group.id().number(), RETRY_SPREAD_SECONDS);
@@ -61,5 +65,9 @@ final class Arrivals {
       }
     }
     return reserved.size() == newcomers.size();
+  }
+
+  private boolean hasLostRoom(ServerId server, long bytes, MoveNeed need) {
+    return need != MoveNeed.REPAIR && !server.equals(outgrown) && memory.isOutgrown(server, bytes);
   }
 }

@@ -9,13 +9,14 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.app.State;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.SeqJumps;
 import tessera.guard.AppFailure;
 import tessera.guard.GuardedState;
 
 /** Answers a backup's reads. They leave no state behind, and never block an edit. */
-final class BackupReader {
+public final class BackupReader {
   /** A state is restored as a test only if this many times its size is free. */
   private static final int FREE_PER_TESTED_BYTE = 4;
 
@@ -70,7 +71,7 @@ final class BackupReader {
           copyOf(
               guarded,
               shown instanceof Answer.Found found ? found.snapshot().stateJson() : null,
-              memory);
+              memory.freeHeapBytes());
       if (saved == null) {
         return new Answer.Invalid(
             Answer.Invalid.Reason.NOT_POSSIBLE,
@@ -88,6 +89,16 @@ final class BackupReader {
     }
   }
 
+  /** Whether the state's JSON may not be enough to restore it, as with any user's app. */
+  public static boolean needsTest(State state) {
+    return state instanceof GuardedState;
+  }
+
+  /** Returns the state in a form that can be restored, or null if there is no room to test that. */
+  public static byte @Nullable [] restorableCopyOf(State state, byte[] json, long freeBytes) {
+    return state instanceof GuardedState guarded ? copyOf(guarded, json, freeBytes) : json;
+  }
+
   /**
    * The test builds a second state. Without room for that, the replay log is sent, which needs no
    * test. So it is if the JSON would count for more than a restore has room for. If the log is too
@@ -97,9 +108,9 @@ final class BackupReader {
    * @return null if there is no room for either test, and the log is too long
    */
   private static byte @Nullable [] copyOf(
-      GuardedState state, byte @Nullable [] json, BoardMemory memory) {
+      GuardedState state, byte @Nullable [] json, long freeBytes) {
     long counted = state.memoryBytes();
-    boolean mayTest = FREE_PER_TESTED_BYTE * counted <= memory.freeHeapBytes();
+    boolean mayTest = FREE_PER_TESTED_BYTE * counted <= freeBytes;
     boolean prefersLog =
         !mayTest || (json != null && GuardedState.memoryBytesOf(json) > counted + counted / 4);
     Optional<byte[]> log = prefersLog ? state.logToBackup(MAX_LOG_BYTES) : Optional.empty();
@@ -110,7 +121,7 @@ final class BackupReader {
     if (mayTest) {
       return state.toBackup(written);
     }
-    return state.rebaseBytes() <= memory.freeHeapBytes() ? state.toBackupInPlace(written) : null;
+    return state.rebaseBytes() <= freeBytes ? state.toBackupInPlace(written) : null;
   }
 
   private static Answer mark(Board board) {

@@ -69,6 +69,9 @@ final class BoardAccount {
   private long countedBytes;
   private long tombstoneBytes;
 
+  /** The most that the board has counted for since room was reserved on a newcomer. */
+  private long peakBytes;
+
   /** What a board that is being restored counts for, until it is opened. */
   private long uploadBytes;
 
@@ -144,6 +147,7 @@ final class BoardAccount {
     if (bytes != countedBytes) {
       memory.states().add(bytes - countedBytes);
       countedBytes = bytes;
+      peakBytes = Math.max(peakBytes, bytes);
     }
   }
 
@@ -210,9 +214,10 @@ final class BoardAccount {
   /** See {@link Board#reserveRoomOn}. */
   boolean reserveOn(List<ServerId> newcomers, MoveNeed need) {
     arrivals.releaseAllBut(newcomers);
+    peakBytes = arrivals.isEmpty() ? countedBytes : peakBytes;
     return newcomers.isEmpty()
         || (machine == null ? uploadBytes == 0 : isDirectory(machine))
-        || arrivals.reserveOn(newcomers, bytesToMove(need), need);
+        || arrivals.reserveOn(newcomers, bytesToMove(need), need, countedBytes < peakBytes / 5 * 4);
   }
 
   /** Whether this server is not on the roster, and the board has its redundancy without it. */

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class BoardTable {
   private final List<Runnable> openListeners = new ArrayList<>();
   private final List<Consumer<GroupId>> closeListeners = new ArrayList<>();
   private Consumer<Board> historyListener = board -> {};
+  private Runnable heapListener = () -> {};
   private BooleanSupplier isFenced = () -> false;
 
   public BoardTable(
@@ -80,12 +82,32 @@ public final class BoardTable {
   /**
    * Runs the recovery of the server's log, which opens the boards that are in it.
    *
-   * @throws HeapTooSmallException if they have filled a larger heap than this one
+   * @throws HeapTooSmallException if they have filled a larger heap, and one cannot wait
    */
   public void recover(Runnable recovery) {
     BoardMemory memory = resources.memory();
-    memory.recover(new HeapRecord(resources.log(), memory.heapBytes()), recovery);
+    var record = new HeapRecord(resources.log(), memory.heapBytes());
+    if (record.isOutgrown() && !canReadEachLog()) {
+      throw new HeapTooSmallException(record.advice());
+    }
+    memory.recover(record, recovery);
     resources.histories().onRecovered();
+  }
+
+  /** Says what heap the boards need, if they have filled a larger one than this. */
+  public Optional<String> heapAdvice() {
+    return Optional.of(resources.memory()).filter(BoardMemory::isOutgrown).map(BoardMemory::advice);
+  }
+
+  /** Even a checkpoint that is not restored is read, and takes twice its size meanwhile. */
+  private boolean canReadEachLog() {
+    long mostBytes = Math.max(heap.bytes(), ServerHeap.PROCESS_BYTES) / 5;
+    for (int group : resources.log().ledgers(Log.Namespace.GROUP)) {
+      if (resources.log().ledger(Log.Namespace.GROUP, group).contentBytes() > mostBytes) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public ServerHeap heap() {
@@ -100,6 +122,17 @@ public final class BoardTable {
   /** Takes note that the boards of some lane have grown or shrunk. */
   public void onHeapChanged() {
     resources.memory().onHeapChanged();
+    heapListener.run();
+  }
+
+  /** The listener is called after {@link #onHeapChanged}. */
+  public void setHeapListener(Runnable listener) {
+    heapListener = listener;
+  }
+
+  /** Returns how much this server must free before a board of this size can grow, or at most 0. */
+  public long lackToGrow(long boardBytes) {
+    return boardBytes / BoardAccount.SIZE_PER_FREE_BYTE - resources.memory().roomBelowLimit();
   }
 
   /** Creates the board for a group replica that has just been opened. */

@@ -191,6 +191,8 @@ final class DeliveryMemory {
       return edit.mayNotGrow()
           ? excessOf(BoardAccount.OUTCOME_BYTES)
           : growthBy(edit.opsJson(), false);
+    } else if (message instanceof BoardMessage.Redone redone) {
+      return redone.growthBytes();
     } else if (message instanceof BoardMessage.Decide decide) {
       return growthBy(decide.own().opsJson(), true);
     }

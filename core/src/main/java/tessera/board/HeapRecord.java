@@ -6,12 +6,11 @@ import tessera.log.Ledger;
 import tessera.log.Log;
 
 /**
- * Keeps in the log how large the heap is, and roughly how large a heap the boards need. A replica's
- * own checkpoint cannot wait for memory, and a single one may be too much. So a server whose heap
- * has shrunk below that need refuses to start before it restores any.
+ * Keeps in the log how large the heap is, and roughly how large a heap the boards need. A server
+ * whose heap has shrunk below that need opens only the boards that fit ({@link UnopenedBoard}).
  *
- * <p>The heap that the boards last ran in is never refused. They may exceed their ceiling for a
- * while, and that must not keep a whole fleet from starting after a power loss.
+ * <p>The heap that the boards last ran in always opens them all. They may exceed their ceiling for
+ * a while, and that must not keep a whole fleet from starting after a power loss.
  */
 final class HeapRecord {
   private static final int LEDGER = 10;
@@ -49,11 +48,17 @@ final class HeapRecord {
     return recordedNeedBytes;
   }
 
-  void requireEnoughHeap() {
+  boolean isOutgrown() {
     long neededBytes = Math.min(recordedNeedBytes, recordedHeapBytes);
-    if (heapBytes < neededBytes - neededBytes / HEAP_PER_TOLERANCE) {
-      throw new HeapTooSmallException(heapBytes, sufficientBytes());
-    }
+    return heapBytes < neededBytes - neededBytes / HEAP_PER_TOLERANCE;
+  }
+
+  String advice() {
+    return "this server's boards need a heap of "
+        + ((sufficientBytes() + (1 << 20) - 1) >> 20)
+        + " MiB, and it has "
+        + (heapBytes >> 20)
+        + " MiB; raise -Xmx in TESSERA_JAVA_OPTS. Its data is unharmed";
   }
 
   /**

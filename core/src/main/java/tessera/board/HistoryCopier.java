@@ -38,7 +38,7 @@ import tessera.runtime.Clock;
  * <p>A copy goes over all that is missing in passes, and is never given up. Edits that every other
  * member has said that it lacks are <em>lost</em>: nobody waits for them any more, but they are
  * still asked for now and then. A member that is silent may have them, however long that lasts. It
- * is passed over only if more members than are silent have discarded those edits.
+ * is passed over only if they have expired, or more members than are silent have discarded them.
  *
  * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
  */
@@ -322,6 +322,7 @@ public final class HistoryCopier {
       private int asked;
       private int silent;
       private int discarders;
+      private boolean isExpired;
 
       Inquiry(Request.HistoryCopy request, Ranges.Range range) {
         this.request = request;
@@ -333,7 +334,7 @@ public final class HistoryCopier {
         if (asked < peers.size()) {
           long deadlineNanos = clock.nanos() + PAGE_NANOS;
           sender.send(peers.get(asked), board.group().id(), request, deadlineNanos, this::onAnswer);
-        } else if (silent > 0 && discarders <= silent) {
+        } else if (silent > 0 && discarders <= silent && !isExpired) {
           skipThrough(lackingThrough);
         } else {
           history.salvage(after, lackingThrough, this::onSalvaged);
@@ -347,6 +348,10 @@ public final class HistoryCopier {
         if (outcome == HistoryPage.Outcome.FOUND) {
           onCopied();
           return;
+        } else if (outcome == HistoryPage.Outcome.MISSING
+            && isExpired
+            && history.beginsAfter(after)) {
+          history.expireThrough(lackingThrough);
         } else if (outcome == HistoryPage.Outcome.MISSING) {
           history.onLackingEverywhere(after, lackingThrough, discarders > 0);
         }
@@ -366,6 +371,7 @@ public final class HistoryCopier {
         if (answer instanceof Answer.Lacking lacking && lacking.lastOrdinal() > after) {
           lackingThrough = Math.min(lackingThrough, lacking.lastOrdinal());
           discarders += lacking.isGone() ? 1 : 0;
+          isExpired |= lacking.isExpired();
         } else if (!board.isWorking() || !isGivenUp.test(peers.get(asked))) {
           silent++;
         }

@@ -5,7 +5,8 @@ import tessera.group.api.Group;
 
 /**
  * Judges a replica by its log. What it has delivered says too little: a replica that restarts alone
- * never delivers its last entries, although they may have been confirmed.
+ * never delivers its last entries, although they may have been confirmed. A deferred entry shows
+ * neither in the state nor among the undelivered ones, so each judgement delivers those first.
  */
 public final class LoggedEdits {
   /** Stands for the era of a replica that has nothing to lose. */
@@ -15,7 +16,9 @@ public final class LoggedEdits {
 
   /** Whether the log may have an edit, or a share of one. */
   public static boolean mayBeIn(Board replica) {
+    replica.group().deliverDeferred();
     return replica.hasAppliedEdits()
+        || replica.isUnopened()
         || !replica.pending().isEmpty()
         || replica.group().hasUndelivered(bytes -> bytes == null || !isOfFounding(bytes));
   }
@@ -27,10 +30,16 @@ public final class LoggedEdits {
   public static int unsealedEraOf(Board replica) {
     Group group = replica.group();
     boolean isSealed =
-        replica.isSealed()
+        hasSafeSeal(replica)
             || group.hasUndelivered(
                 bytes -> bytes != null && BoardMessage.read(bytes) instanceof BoardMessage.Seal);
     return mayBeIn(replica) && !isSealed ? group.logEra() : NO_ERA;
+  }
+
+  /** Whether the replica knows that its group has ordered the seal. */
+  public static boolean hasSafeSeal(Board replica) {
+    replica.group().deliverDeferred();
+    return replica.isSealed();
   }
 
   private static boolean isOfFounding(byte[] bytes) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.HistoryGaps;
 import tessera.api.Request;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.EditHistory;
@@ -218,7 +219,7 @@ final class ReadHandler {
       HistoryPage page, Request.History request, long after, boolean isForPeer) {
     return switch (page.outcome()) {
       case FOUND -> new Answer.Edits(page.events());
-      case GONE -> isForPeer ? history.lackAfter(after) : gone(request);
+      case GONE -> isForPeer ? history.lackAfter(after) : gone(request, after);
       case MISSING -> isForPeer ? history.lackAfter(after) : BoardRefusals.stillCopying();
       case UNREADABLE -> BoardRefusals.overloaded("this server cannot read the history just now");
     };
@@ -256,12 +257,13 @@ final class ReadHandler {
     }
   }
 
-  private Answer gone(Request.History request) {
-    return new Answer.Invalid(
-        Answer.Invalid.Reason.GONE,
-        "edit "
-            + (request.after() + 1)
-            + " is no longer kept; read the board instead. Its oldestSeq is "
-            + history.oldestSeq());
+  private Answer gone(Request.History request, long after) {
+    long last =
+        Math.min(history.lackAfter(after).lastOrdinal(), history.jumps().ordinalOf(board.seq()));
+    long before = history.jumps().ordinalOf(after);
+    boolean isLost =
+        history.gaps().ranges().stream().anyMatch(it -> it.last() > before && it.after() < last);
+    return HistoryGaps.ofBoard(
+        request.after() + 1, history.jumps().seqOf(last), history.oldestSeq(), isLost);
   }
 }

@@ -2,6 +2,7 @@ package tessera.board;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.EditPart;
 import tessera.board.machine.SeqJumps;
 import tessera.group.SetAsideReader;
+import tessera.group.api.Roster;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.api.View;
 import tessera.guard.GuardedState;
@@ -47,14 +49,19 @@ public final class Salvage {
   /** A checkpoint is copied as it is gathered and decoded, and then becomes a state. */
   private static final int HEAP_PER_CHECKPOINT_BYTE = 5;
 
+  /** The board's {@code seq} after the message at a position. */
+  private record Progress(long position, long seq) {}
+
   private final AppRegistry apps;
   private final SetAsideReader reader;
   private final BoardContent.Observer observer;
+  private final ArrayDeque<Progress> unproven = new ArrayDeque<>();
   private SeqJumps jumps = new SeqJumps();
   private @Nullable BoardStateMachine machine;
   private @Nullable RestoreUpload upload;
   private long view;
-  private int era;
+  private Roster roster = View.NONE.roster();
+  private long safeSeq;
   private long firstSeq;
   private boolean mayHaveEarlierEdits;
 
@@ -96,7 +103,24 @@ public final class Salvage {
 
   /** Returns the era of the last view so far. */
   public int era() {
-    return era;
+    return roster.era();
+  }
+
+  /** Returns the roster of the last view so far. */
+  public Roster roster() {
+    return roster;
+  }
+
+  /** Returns the {@code seq} up to which the copy itself shows that a majority had its edits. */
+  public long safeSeq() {
+    advanceSafeSeq();
+    return Math.max(firstSeq, safeSeq);
+  }
+
+  private void advanceSafeSeq() {
+    while (!unproven.isEmpty() && unproven.getFirst().position() <= reader.safePosition()) {
+      safeSeq = unproven.removeFirst().seq();
+    }
   }
 
   /** Returns the board's {@code seq} before the first edit that is replayed. */
@@ -165,13 +189,19 @@ public final class Salvage {
       onImport(imported.request());
     } else if (machine != null) {
       machine.adopt(BoardMessage.formatOf(bytes));
-      machine.deliver(message, position);
+      if (message instanceof BoardMessage.Skip skip) {
+        machine.onSkip(skip, jumps);
+      } else {
+        machine.deliver(message, position);
+      }
+      unproven.add(new Progress(position, machine.content().seq()));
+      advanceSafeSeq();
     }
   }
 
   private void onView(View installed) {
     view = installed.number();
-    era = installed.roster().era();
+    roster = installed.roster();
     if (machine != null) {
       machine.onView(installed, jumps);
     }

@@ -42,10 +42,12 @@ final class SnapshotPacer {
   /** How long an entry that is too large for the cache outlasts its last use, if it has room. */
   private static final long EXCESS_NANOS = SECONDS.toNanos(2);
 
-  private static final CopyRoom.Purpose WORK = new CopyRoom.Purpose("serializing", 1);
-  private static final CopyRoom.Purpose EXCESS = new CopyRoom.Purpose("cached states", 1);
+  private static final CopyRoom.Purpose WORK = CopyRoom.Purpose.rationed("serializing");
+  private static final CopyRoom.Purpose EXCESS = CopyRoom.Purpose.rationed("cached states");
+  private static final CopyRoom.Purpose CUT_WORK = new CopyRoom.Purpose("serializing for cuts", 1);
 
   private final CopyRoom.Claim workRoom;
+  private final CopyRoom.Claim cutRoom;
   private final CopyRoom.Claim excessRoom;
   private final Clock.Timer excessTimer;
   private final SerializedStateCache cache;
@@ -62,6 +64,7 @@ final class SnapshotPacer {
 
   SnapshotPacer(long cacheBytes, CopyRoom room, Clock clock) {
     this.workRoom = room.claim(WORK);
+    this.cutRoom = room.claim(CUT_WORK);
     this.excessRoom = room.claim(EXCESS);
     this.excessTimer = clock.timer(this::dropExcess);
     this.cache = new SerializedStateCache(cacheBytes);
@@ -84,16 +87,16 @@ final class SnapshotPacer {
   /** Returns whether to refuse a read that needs this very state, and so cannot wait. */
   boolean isOverdrawnFor(BoardContent content) {
     return !isCheap(content)
-        && (paidUntilNanos > clock.nanos() + MAX_DEBT_NANOS || !hasRoomFor(content));
+        && (paidUntilNanos > clock.nanos() + MAX_DEBT_NANOS || !hasRoomFor(content, cutRoom));
   }
 
   private boolean hasRoomFor(Board board) {
-    return !board.isCreated() || hasRoomFor(board.machine().content());
+    return !board.isCreated() || hasRoomFor(board.machine().content(), workRoom);
   }
 
-  private boolean hasRoomFor(BoardContent content) {
-    boolean fits = workRoom.tryHold(workBytes(content));
-    workRoom.release();
+  private boolean hasRoomFor(BoardContent content, CopyRoom.Claim room) {
+    boolean fits = room.tryHold(workBytes(content));
+    room.release();
     return fits;
   }
 

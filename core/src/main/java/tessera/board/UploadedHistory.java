@@ -84,12 +84,15 @@ final class UploadedHistory {
 
   /**
    * Joins the history to a board that goes on from this {@code seq}. Returns false if it does not
-   * lead there, and must be dropped.
+   * lead there, and must be dropped. The jumps of an unfinished upload stay, because a replica that
+   * skips this step by a snapshot still has edits that only they number rightly.
    */
   boolean continueAt(long seq, SeqJumps jumps) {
     unparsed = new byte[0];
-    if (phase != Phase.WHOLE || seq < lastSeq) {
+    if (seq < lastSeq) {
       jumps.clear();
+      return false;
+    } else if (phase != Phase.WHOLE) {
       return false;
     }
     if (seq > lastSeq) {

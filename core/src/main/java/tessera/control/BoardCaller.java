@@ -5,6 +5,6 @@ import tessera.api.Answer;
 import tessera.api.Request;
 
 /** Sends a request to any replica of a board that can serve it, and answers at most once. */
-interface BoardCaller {
+public interface BoardCaller {
   void call(String board, Request request, Consumer<Answer> answer);
 }

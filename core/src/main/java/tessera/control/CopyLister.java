@@ -1,10 +1,13 @@
 package tessera.control;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -12,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.api.Command;
 import tessera.api.Command.Survey.Subject;
+import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
@@ -41,13 +45,17 @@ public record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue de
         directory.positions().stream().filter(it -> !it.isDown()).map(FleetPosition::id);
     List<Report.KeptCopy> recorded =
         directory.keptCopies().stream().filter(it -> !directory.isRemoved(it.server())).toList();
+    // A holder that has just returned has yet to hear of a deletion.
+    Consumer<List<Report.KeptCopy>> undeleted =
+        all ->
+            done.accept(all.stream().filter(it -> !directory.isDeletedCopy(it.board())).toList());
     long leftMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos());
     fleetSurvey.gather(
         Stream.concat(mayRun, Stream.of(self)).distinct().toList(),
         // Without a subject, each server would list its unhealthy replicas.
         List.of(new Subject(DirectoryApp.GROUP.number(), Long.MAX_VALUE)),
         Math.min(MAX_SURVEY_MILLIS, leftMillis / 2),
-        findings -> list(recorded, findings.vitals(), deadlineNanos, done));
+        findings -> list(recorded, findings.vitals(), deadlineNanos, undeleted));
   }
 
   /** Asks the servers that have counted any copies, and calls back before the deadline. */
@@ -95,8 +103,27 @@ public record CopyLister(ServerId self, FleetSurvey fleetSurvey, TimeoutQueue de
     }
   }
 
+  /** Lists a copy once, under the server that has most of it, and else the one that made it. */
+  private static Report.KeptCopy merged(List<Report.KeptCopy> held) {
+    List<Report.KeptCopy> bestFirst =
+        held.stream()
+            .sorted(
+                Comparator.comparingLong(
+                        (Report.KeptCopy it) -> -held.stream().filter(it::covers).count())
+                    .thenComparing(it -> !KeptCopyName.mayBeOn(it.board(), it.server()))
+                    .thenComparing(Report.KeptCopy::server))
+            .toList();
+    return bestFirst
+        .get(0)
+        .withDuplicatesOn(bestFirst.stream().skip(1).map(Report.KeptCopy::server).toList());
+  }
+
   private static List<Report.KeptCopy> sorted(List<Report.KeptCopy> copies) {
     return copies.stream()
+        .collect(groupingBy(Report.KeptCopy::board, LinkedHashMap::new, toList()))
+        .values()
+        .stream()
+        .map(CopyLister::merged)
         .sorted(
             Comparator.comparing(Report.KeptCopy::original).thenComparing(Report.KeptCopy::server))
         .toList();

@@ -296,7 +296,8 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
           Math.max(
               CreateBoardHandler.MIN_REPLICAS,
               Math.min(CreateBoardHandler.MAX_REPLICAS, roster.size()));
-      var settings = BoardSettings.unknown(replica.app(), size);
+      var settings =
+          lost.settingsOfFounding(group).orElse(BoardSettings.unknown(replica.app(), size));
       lost.add(
           new BoardEntry(
               replica.name(), settings, group, roster, size, List.of(), null, replica.isSealed()));

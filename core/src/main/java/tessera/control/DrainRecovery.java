@@ -15,11 +15,9 @@ import tessera.discovery.DirectoryClient;
 import tessera.runtime.Clock;
 
 /**
- * Orders again the drains and removals that a keeper's mirror showed before the directory lost
- * edits. The directory judges each as it would an operator's. That ends with the recovery, since an
- * operator may have decided otherwise by then.
- *
- * <p>No undrain is repeated, because a mirror that had yet to see the drain looks the same.
+ * Orders again the drains, undrains and removals that a keeper's mirror showed before the directory
+ * lost edits. The directory judges each as it would an operator's. That ends with the recovery,
+ * since an operator may have decided otherwise by then.
  */
 public final class DrainRecovery implements DirectoryMirror.Listener {
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
@@ -38,9 +36,7 @@ public final class DrainRecovery implements DirectoryMirror.Listener {
   @Override
   public void onEraBegun(Directory former) {
     if (former.isWhole()) {
-      former.positions().stream()
-          .filter(position -> !position.isActive())
-          .forEach(position -> lost.put(position.id(), position.duty()));
+      former.positions().forEach(position -> lost.put(position.id(), position.duty()));
       mirror.directory().positions().forEach(this::onPositionChanged);
       timer.setWithin(0);
     }

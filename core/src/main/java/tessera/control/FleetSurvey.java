@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -24,6 +25,7 @@ import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.Siblings;
+import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
@@ -72,6 +74,7 @@ public final class FleetSurvey {
   private final LongSupplier cluster;
   private final LocalStatusReporter statusReporter;
   private final Supplier<Report.@Nullable Encounters> encounters;
+  private final HeldClaims claims;
   private final Router router;
   private final FailureDetector liveness;
   private final AddressDistributor addresses;
@@ -94,6 +97,7 @@ public final class FleetSurvey {
     this.cluster = cluster;
     this.statusReporter = statusReporter;
     this.encounters = encounters;
+    this.claims = new HeldClaims(deadlines);
     this.router = router;
     this.liveness = liveness;
     this.deadlines = deadlines;
@@ -226,6 +230,19 @@ public final class FleetSurvey {
         reply -> hasMajority.accept(reply.answer() instanceof Answer.Reached));
   }
 
+  HeldClaims claims() {
+    return claims;
+  }
+
+  /** A process that has been cleared to stop counts as stopping. */
+  private List<ServerId> unusableLanes(Report.Vitals own) {
+    var unusable = new ArrayList<>(liveness.unusable());
+    if (claims.processes().contains(new Member(self, own.incarnationOf(0)))) {
+      IntStream.range(0, lanes.count()).mapToObj(self::withLane).forEach(unusable::add);
+    }
+    return unusable;
+  }
+
   /** A lane that an adoption has left in another cluster is silent, as a whole server would be. */
   private Report.Findings examine(List<Subject> subjects, long askingCluster) {
     if (cluster.getAsLong() != askingCluster && cluster.getAsLong() != 0) {
@@ -235,7 +252,7 @@ public final class FleetSurvey {
     Report.Findings own = statusReporter.examine(subjects);
     Report.Vitals vitals = own.vitals().get(0);
     return new Report.Findings(
-        List.of(vitals.with(vitals.incarnations(), encounters.get(), liveness.unusable())),
+        List.of(vitals.with(vitals.incarnations(), encounters.get(), unusableLanes(vitals))),
         own.replicas());
   }
 

@@ -87,6 +87,7 @@ public final class HalfMoveAudit {
   }
 
   public void begin() {
+    noteWhatNoComparisonShows();
     if (!isComparable(board) || !mayAnyHaveHadLoss()) {
       finish();
       return;
@@ -98,12 +99,32 @@ public final class HalfMoveAudit {
         given -> {
           awaited.remove(board);
           if (given instanceof Report.Tally tally && !tally.hasOverflowed()) {
-            compareWith(tally.partners());
+            compareWith(possiblePartners(tally));
           } else {
             unchecked.add(withoutTally(board, given));
             finish();
           }
         });
+  }
+
+  private void noteWhatNoComparisonShows() {
+    BoardEntry entry = mirror.directory().board(board);
+    if (entry != null && entry.restoredBytes() != null) {
+      unchecked.add(
+          new Unchecked(board, "it was restored, and a backup does not list earlier half moves"));
+    }
+    if (entry != null && entry.isDisplaced()) {
+      unchecked.add(new Unchecked(board, "it has lost the name by which other boards knew it"));
+    }
+  }
+
+  /** A tally does not name the partners of the edits that it has not counted. */
+  private List<String> possiblePartners(Report.Tally tally) {
+    if (!tally.lacksOldEdits()) {
+      return tally.partners();
+    }
+    Stream<String> all = mirror.directory().boards().stream().map(BoardEntry::name);
+    return Stream.concat(tally.partners().stream(), all.filter(this::mayHaveHadLoss)).toList();
   }
 
   static Unchecked withoutTally(String name, Answer given) {

@@ -1,5 +1,7 @@
 package tessera.control;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,7 +29,7 @@ import tessera.control.MoveCursor.Share;
  * it, or never will. The partner is asked both before and after the board, which gives that order
  * in each direction.
  */
-final class PairComparison {
+public final class PairComparison {
   /** One comparison keeps no more edits than this in memory. */
   static final int MAX_UNMATCHED = 10_000;
 
@@ -73,7 +75,8 @@ final class PairComparison {
   private boolean isComplete = true;
   private boolean isFull;
 
-  PairComparison(BoardCaller caller, String board, String partner, Consumer<PairComparison> done) {
+  public PairComparison(
+      BoardCaller caller, String board, String partner, Consumer<PairComparison> done) {
     this.caller = caller;
     this.board = board;
     this.partner = partner;
@@ -98,8 +101,13 @@ final class PairComparison {
     return surplus.all().filter(share -> !underWay.contains(share.id()));
   }
 
+  /** Returns the edits of which the partner has its share, and the board does not. */
+  public Set<EditId> onlyOnPartner() {
+    return halves().filter(share -> share.board().equals(partner)).map(Share::id).collect(toSet());
+  }
+
   /** Whether both boards have this edit or neither has, given that it was decided beforehand. */
-  boolean agreesOn(EditId id) {
+  public boolean agreesOn(EditId id) {
     return isComplete && !underWay.contains(id) && !surplus.byId.containsKey(id);
   }
 
@@ -107,7 +115,7 @@ final class PairComparison {
     return unchecked;
   }
 
-  void begin() {
+  public void begin() {
     ask(partner, board, early -> ask(board, partner, own -> onTallies(early, own)));
   }
 

@@ -198,6 +198,10 @@ public final class ReplicaLifecycle implements ApplicationFactory, DirectoryMirr
       }
       return replica == null;
     }
+    if (fate == OrphanFate.IS_KEPT && groups.needsLoggedMessages(id)) {
+      vetter.setWithin(ASKING_NANOS); // The copy would lack the history that is still to import.
+      return false;
+    }
     if (!directory.wasDeleted(id)) {
       if (replica != null && holdsBoard(replica) && mayBeOnOldSoleSeed()) {
         return true;

@@ -48,20 +48,34 @@ final class RoomFinder {
     if (chosen.stream().allMatch(fits) || !directory.mayRedirect(board)) {
       return null;
     }
+    return ifAcceptable(
+        new DirectoryChange.Redirect(board.group(), board.target(), roomyFor(board, fits)));
+  }
+
+  /** Works like {@link #redirect}, for a board that this server has no room to keep. */
+  DirectoryChange.@Nullable Redirect sendAway(BoardEntry board, Board replica) {
+    List<ServerId> roomy =
+        roomyFor(board, server -> !server.sameHost(self) && replica.fitsOn(server, MoveNeed.NONE));
+    return ifAcceptable(new DirectoryChange.Redirect(board.group(), board.target(), roomy, self));
+  }
+
+  private DirectoryChange.@Nullable Redirect ifAcceptable(DirectoryChange.Redirect redirect) {
+    return mirror.directory().wouldAccept(redirect) ? redirect : null;
+  }
+
+  private List<ServerId> roomyFor(BoardEntry board, Predicate<ServerId> fits) {
+    Directory directory = mirror.directory();
     Set<Integer> cells =
         board.involved().stream()
             .map(directory::position)
             .filter(Objects::nonNull)
             .map(FleetPosition::cell)
             .collect(Collectors.toSet());
-    List<ServerId> roomy =
-        directory.positions().stream()
-            .filter(position -> position.isActive() && cells.contains(position.cell()))
-            .map(FleetPosition::id)
-            .filter(server -> server.sameHost(self) || monitoredServers.mayBeUp(server))
-            .filter(fits)
-            .toList();
-    var redirect = new DirectoryChange.Redirect(board.group(), board.target(), roomy);
-    return directory.wouldAccept(redirect) ? redirect : null;
+    return directory.positions().stream()
+        .filter(position -> position.isActive() && cells.contains(position.cell()))
+        .map(FleetPosition::id)
+        .filter(server -> server.sameHost(self) || monitoredServers.mayBeUp(server))
+        .filter(fits)
+        .toList();
   }
 }

@@ -28,6 +28,7 @@ import tessera.directory.FleetPosition;
 import tessera.discovery.AddressDistributor;
 import tessera.discovery.DirectoryClient;
 import tessera.discovery.ForeignCalls;
+import tessera.fence.Adoptee;
 import tessera.fence.FenceRecorder;
 import tessera.group.api.GroupId;
 import tessera.routing.RoutingRefusals;
@@ -166,10 +167,30 @@ public record ServerAdoption(
                 servers.stream().filter(it -> addressOf(it).isEmpty()).toList();
             if (unknown.isEmpty()) {
               gather(
-                  servers, (it, then) -> call(it, new Command.ShowHoldings(), then), this::onShown);
+                  servers,
+                  (it, then) -> inspect(it, new Command.ShowHoldings(), then),
+                  this::onShown);
             } else {
               command.finish(CommandHandler.noSuchServer(unknown));
             }
+          });
+    }
+
+    /** Notes the server's deletions page by page, and passes on its last answer. */
+    private void inspect(ServerId server, Command.ShowHoldings page, Consumer<Answer> then) {
+      call(
+          server,
+          page,
+          answer -> {
+            if (answer instanceof Report.ServerHoldings held && held.seals() != null) {
+              AdoptionEffects.deletions(held, mirror.directory()).forEach(deletions::add);
+              if (held.seals().size() == Adoptee.MAX_SEALS) {
+                int lowest = held.seals().get(Adoptee.MAX_SEALS - 1).group();
+                inspect(server, new Command.ShowHoldings(lowest), then);
+                return;
+              }
+            }
+            then.accept(answer);
           });
     }
 
@@ -185,7 +206,6 @@ public record ServerAdoption(
                       + ": start it"));
           return;
         }
-        AdoptionEffects.deletions(held, mirror.directory()).forEach(deletions::add);
         for (Report.Holdings lane : held.lanes()) {
           long cluster = lane.cluster().id();
           if (cluster != 0 && cluster != mirror.directory().cluster()) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,10 +63,35 @@ final class StopCheck {
       List<ServerId> stopping, Set<Member> claimed, Directory directory, Report.Findings findings) {
     var check = new StopCheck(stopping, claimed, directory, findings);
     List<BoardEntry> blocking = directory.boards().stream().filter(check::blocks).toList();
+    List<Report.StopCheck.Board> lastCopies = check.lastKeptCopies(directory);
+    int count = blocking.size() + lastCopies.size();
     return new Report.StopCheck(
-        blocking.isEmpty(),
-        blocking.size(),
-        blocking.stream().limit(MAX_BOARDS_SHOWN).map(check::describe).toList());
+        count == 0,
+        count,
+        Stream.concat(blocking.stream().map(check::describe), lastCopies.stream())
+            .limit(MAX_BOARDS_SHOWN)
+            .toList());
+  }
+
+  /**
+   * Finds the set-aside kept copies of which the stopping servers have more than any that stays.
+   */
+  private List<Report.StopCheck.Board> lastKeptCopies(Directory directory) {
+    var last = new LinkedHashSet<Report.StopCheck.Board>();
+    for (Report.KeptCopy copy : directory.keptCopies()) {
+      List<Report.KeptCopy> held = directory.keptCopies(copy.board());
+      if (stops(copy.server())
+          && copy.setAsideAt() != null
+          && copy.seq() != null
+          && held.stream()
+              .noneMatch(it -> it.covers(copy) && !stops(it.server()) && stays(it.server()))) {
+        List<ServerId> holders = held.stream().map(Report.KeptCopy::server).toList();
+        last.add(
+            new Report.StopCheck.Board(
+                copy.board(), holders, holders.stream().filter(it -> !stops(it)).toList()));
+      }
+    }
+    return List.copyOf(last);
   }
 
   /**
@@ -153,11 +179,15 @@ final class StopCheck {
 
   /** A newcomer is admitted only after it has caught up, so until then it costs no majority. */
   private boolean works(ServerId lane, BoardEntry board) {
-    return current.contains(lane.host())
-        && !claimed.contains(
-            new Member(lane.host(), requireNonNull(vitals.get(lane.host())).incarnationOf(0)))
+    return stays(lane)
         && !(board.roster().contains(lane)
             && unfit.contains(new Replica(lane, board.group().number())));
+  }
+
+  private boolean stays(ServerId lane) {
+    return current.contains(lane.host())
+        && !claimed.contains(
+            new Member(lane.host(), requireNonNull(vitals.get(lane.host())).incarnationOf(0)));
   }
 
   private boolean stops(ServerId lane) {

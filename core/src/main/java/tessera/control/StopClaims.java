@@ -4,12 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -26,22 +27,20 @@ import tessera.routing.TimeoutQueue;
  * servers. Before a yes, the servers' processes are claimed at a majority of the directory's
  * members, each of which names the claims that it has. Of two callers, one thus sees the other.
  *
+ * <p>Those members may restart or be replaced, so the claimed processes are told too, last of all.
+ * From then on each reports itself as stopping in every survey.
+ *
  * <p>A claim only bridges the seconds until a process gets its signal, so it lives in memory. It
  * says nothing about the server's next process, and so never holds up a rolling restart.
  */
 final class StopClaims {
-  /** Callers are promised 30 s. The rest covers the age of a rival's survey. */
-  private static final long CLAIM_NANOS = SECONDS.toNanos(35);
-
-  private static final int MAX_CLAIMS = 4_096;
-
-  private record Held(List<Member> processes, long endNanos) {}
+  /** The first claim is already running out while the others are made. */
+  private static final long ANSWER_NANOS = SECONDS.toNanos(2);
 
   private final ServerId self;
   private final DirectoryMirror mirror;
   private final FleetSurvey fleetSurvey;
   private final TimeoutQueue deadlines;
-  private final Map<String, Held> held = new LinkedHashMap<>();
   private long attempts;
 
   StopClaims(
@@ -62,20 +61,6 @@ final class StopClaims {
     }
   }
 
-  Answer onClaim(Command.ClaimStop claim) {
-    held.values().removeIf(other -> other.endNanos <= deadlines.nanos());
-    held.remove(claim.id());
-    if (held.size() >= MAX_CLAIMS) {
-      return RoutingRefusals.overloaded("too many callers ask whether servers may stop");
-    }
-    List<Member> others =
-        held.values().stream().flatMap(other -> other.processes.stream()).distinct().toList();
-    if (!claim.processes().isEmpty()) {
-      held.put(claim.id(), new Held(claim.processes(), deadlines.nanos() + CLAIM_NANOS));
-    }
-    return new Report.ClaimedStops(others);
-  }
-
   /** Asks the members one by one in a fixed order, so that two rivals do not both give way. */
   private final class Attempt {
     private final String id = self + "/" + deadlines.nanos() + "/" + ++attempts;
@@ -94,12 +79,17 @@ final class StopClaims {
       this.findings = findings;
       this.command = command;
       this.members = directory.roster().servers().stream().sorted().toList();
-      this.processes =
+      Stream<Member> registered =
           servers.stream()
               .map(directory::position)
               .filter(Objects::nonNull)
-              .map(position -> position.server().member())
-              .toList();
+              .map(position -> position.server().member());
+      // A process that has just started answers before it has registered.
+      Stream<Member> surveyed =
+          findings.vitals().stream()
+              .filter(vitals -> servers.contains(vitals.server()))
+              .map(vitals -> new Member(vitals.server(), vitals.incarnationOf(0)));
+      this.processes = Stream.concat(registered, surveyed).distinct().toList();
       this.unasked = new ArrayDeque<>(members);
       unasked.removeAll(FleetSurvey.silentAmong(members, findings));
     }
@@ -109,17 +99,38 @@ final class StopClaims {
       if (!check.okToStop()) {
         withdraw(check);
       } else if (!unasked.isEmpty()) {
-        long nowNanos = deadlines.nanos();
-        fleetSurvey.call(
-            List.of(unasked.remove()),
-            new Command.ClaimStop(id, processes),
-            nowNanos + (command.deadlineNanos() - nowNanos) / 2,
-            this::onAnswer);
+        claimAt(unasked.remove(), this::onAnswer);
       } else if (2 * answers > members.size()) {
-        command.finish(check);
+        tellProcesses(check);
       } else {
         withdraw(RoutingRefusals.noMajority("too few of the directory's members have answered"));
       }
+    }
+
+    /** A server that is silent may be stopped all the same, as the members have its claim. */
+    private void tellProcesses(Report.StopCheck yes) {
+      var untold = new TreeSet<>(servers);
+      FleetSurvey.silentAmong(servers, findings).forEach(untold::remove);
+      if (untold.isEmpty()) {
+        command.finish(yes);
+      }
+      for (ServerId server : List.copyOf(untold)) {
+        claimAt(
+            server,
+            unused -> {
+              if (untold.remove(server) && untold.isEmpty()) {
+                command.finish(yes);
+              }
+            });
+      }
+    }
+
+    private void claimAt(ServerId server, Consumer<Answer> answer) {
+      long nowNanos = deadlines.nanos();
+      long deadlineNanos =
+          nowNanos + Math.min(ANSWER_NANOS, (command.deadlineNanos() - nowNanos) / 2);
+      fleetSurvey.call(
+          List.of(server), new Command.ClaimStop(id, processes), deadlineNanos, answer);
     }
 
     private void onAnswer(Answer answer) {

@@ -145,6 +145,10 @@ public record BoardEntry(
    * not know, and it is read-only.
    */
   public boolean isDisplaced() {
+    return isDisplaced(name, group);
+  }
+
+  public static boolean isDisplaced(String name, GroupId group) {
     return RecoveredName.mayMatch(name) && name.startsWith(displacedName("", group));
   }
 

@@ -31,6 +31,10 @@ public record BoardSettings(
     return new BoardSettings(app, replicas, "", List.of(), "");
   }
 
+  public boolean guidePlacement() {
+    return !pinned.isEmpty() || !affinity.isEmpty();
+  }
+
   boolean isKnown() {
     return !initDigest.isEmpty();
   }

@@ -515,9 +515,18 @@ public final class Directory implements State, StreamedState, EraAware {
     return deletedBoards.writtenOff(board) != null;
   }
 
-  /** Returns the kept copies, as their servers last reported them. */
+  /** Returns each kept copy once for each server that has it, as that server last reported it. */
   public List<Report.KeptCopy> keptCopies() {
-    return copies.all();
+    return copies.all().stream().filter(copy -> copy.isDeleted() == null).toList();
+  }
+
+  /** Returns those of the {@link #keptCopies} that have this name. */
+  public List<Report.KeptCopy> keptCopies(String name) {
+    return copies.isDeleted(name) ? List.of() : copies.rowsOf(name);
+  }
+
+  public boolean isDeletedCopy(String name) {
+    return copies.isDeleted(name);
   }
 
   public boolean isRemoved(ServerId server) {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -75,6 +76,9 @@ final class LoadIndex {
     String zone = "";
     boolean isDown;
     boolean isFull;
+
+    /** Is 0 if it is not known. */
+    long heapBytes;
 
     /** Empty until the server has registered. */
     List<Load> lanes = List.of();
@@ -205,6 +209,7 @@ final class LoadIndex {
   void update(FleetPosition position) {
     Host host = hostOf(position.id());
     host.zone = position.server().zone();
+    host.heapBytes = Objects.requireNonNullElse(position.server().heapBytes(), 0L);
     host.isDown = position.isDown();
     host.isFull = !position.hasRoom();
     if (host.cell != null) {

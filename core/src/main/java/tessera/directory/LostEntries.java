@@ -1,12 +1,16 @@
 package tessera.directory;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import tessera.base.Formats;
+import tessera.group.api.GroupId;
 
 /**
  * The entries that one server's mirror held before the directory lost edits, kept until they have
@@ -20,13 +24,24 @@ public final class LostEntries {
   private final Set<BoardEntry> boards = new LinkedHashSet<>();
   private final Set<DeletedBoard> graves = new LinkedHashSet<>();
 
+  /** Only its replicas can tell whether such a board was founded. */
+  private final Map<GroupId, BoardSettings> ofFoundings = new HashMap<>();
+
   public void addAll(Directory former) {
     former.positions().stream()
         .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
         .forEach(position -> servers.add(position.server()));
     // An order to delete may never have reached its board. One that has is offered by the replicas.
     former.boards().forEach(board -> boards.add(board.withClosing(false)));
+    former.boards().stream()
+        .filter(board -> board.founding() != null)
+        .forEach(board -> ofFoundings.put(board.group(), board.settings()));
     graves.addAll(former.knownDeletedBoards());
+  }
+
+  /** Returns the settings of a board that the mirror showed as being founded. */
+  public Optional<BoardSettings> settingsOfFounding(GroupId group) {
+    return Optional.ofNullable(ofFoundings.get(group));
   }
 
   public void add(BoardEntry board) {

@@ -73,9 +73,9 @@ final class Placement {
    * Chooses a roster. The caller has checked that enough servers are active. A pinned roster keeps
    * its order.
    *
-   * @param isBySize whether the board's size is known, as in a restore
+   * @param bytes the board's size if that is known, as in a restore
    */
-  Roster choose(BoardSettings settings, List<ServerId> down, boolean isBySize) {
+  Roster choose(BoardSettings settings, List<ServerId> down, @Nullable Integer bytes) {
     if (!settings.pinned().isEmpty()) {
       var builder = new RosterBuilder(List.of(), List.of(), MAX_NEIGHBOURS);
       settings.pinned().forEach(pin -> builder.add(builder.laneOn(loads.hostOf(pin))));
@@ -87,7 +87,7 @@ final class Placement {
     for (Cell cell : cells) {
       RosterBuilder builder =
           new RosterBuilder(List.of(), List.of(), EASY_NEIGHBOURS)
-              .bySize(isBySize)
+              .bySize(bytes)
               .fill(settings.replicas(), cell, isUp);
       if (builder.size() == settings.replicas() && builder.isWithinLimit()) {
         best = builder;

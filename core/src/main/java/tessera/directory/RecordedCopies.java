@@ -9,39 +9,70 @@ import tessera.api.Report;
 import tessera.app.Rejection;
 import tessera.base.ServerId;
 
-/** The kept copies that each server has last reported. */
+/**
+ * The kept copies that each lane has last reported. A copy has a row for each of its holders. It is
+ * deleted if any row says so, and a holder's row stays until that holder has heard of it.
+ */
 final class RecordedCopies {
-  private final TreeMap<String, Report.KeptCopy> byName = new TreeMap<>();
+  private final TreeMap<String, Report.KeptCopy> rows = new TreeMap<>();
   private final SerializedTable serialized = new SerializedTable();
 
   Optional<Rejection> record(DirectoryChange.RecordCopies report, @Nullable FleetPosition sender) {
     if (sender == null || !sender.server().member().equals(report.member())) {
       return ChangeRejection.STALE.because("another incarnation is registered");
     }
+    List<String> deleted =
+        report.copies().stream()
+            .filter(copy -> copy.isDeleted() != null || isDeleted(copy.board()))
+            .map(Report.KeptCopy::board)
+            .toList();
     if (report.isSequel() == null) {
       removeThoseOn(report.member().server()::equals);
     }
     report.copies().forEach(this::add);
+    deleted.forEach(this::markDeleted);
     return Optional.empty();
   }
 
   Optional<Rejection> forget(DirectoryChange.ForgetCopy order, Predicate<ServerId> isRemoved) {
-    Report.KeptCopy copy = byName.get(order.board());
-    if (copy == null || !(order.isDeleted() || isRemoved.test(copy.server()))) {
+    List<Report.KeptCopy> holders = rowsOf(order.board());
+    if (holders.isEmpty()
+        || !(order.isDeleted()
+            || holders.stream().map(Report.KeptCopy::server).allMatch(isRemoved))) {
       return ChangeRejection.STALE.because("that copy is not on record, or its server may return");
     }
-    remove(copy);
+    // No server has deleted a copy that is only struck off, and none can delete a frozen replica.
+    holders.stream()
+        .filter(it -> it.isDeleted() == null && (!order.isDeleted() || it.setAsideAt() == null))
+        .forEach(this::remove);
+    markDeleted(order.board());
     return Optional.empty();
   }
 
+  private void markDeleted(String name) {
+    rowsOf(name).forEach(row -> add(Report.KeptCopy.deleted(name, row.server())));
+  }
+
+  boolean isDeleted(String name) {
+    return rowsOf(name).stream().anyMatch(row -> row.isDeleted() != null);
+  }
+
+  List<Report.KeptCopy> rowsOf(String name) {
+    return List.copyOf(rows.subMap(name + " ", name + "!").values());
+  }
+
   private void remove(Report.KeptCopy copy) {
-    byName.remove(copy.board());
-    serialized.put(copy.board(), null);
+    rows.remove(keyOf(copy));
+    serialized.put(keyOf(copy), null);
   }
 
   void add(Report.KeptCopy copy) {
-    byName.put(copy.board(), copy);
-    serialized.put(copy.board(), copy);
+    rows.put(keyOf(copy), copy);
+    serialized.put(keyOf(copy), copy);
+  }
+
+  private static String keyOf(Report.KeptCopy copy) {
+    return copy.board() + " " + copy.server().name();
   }
 
   void removeThoseOn(Predicate<ServerId> lanes) {
@@ -53,7 +84,7 @@ final class RecordedCopies {
   }
 
   List<Report.KeptCopy> all() {
-    return List.copyOf(byName.values());
+    return List.copyOf(rows.values());
   }
 
   SerializedTable serialized() {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.directory.LoadIndex.Cell;
 import tessera.directory.LoadIndex.Host;
@@ -26,7 +27,7 @@ final class RosterBuilder {
   private final List<Load> participants;
 
   private final int maxNeighbours;
-  private boolean isBySize;
+  private @Nullable Integer boardBytes;
 
   RosterBuilder(List<Load> holders, List<Load> kept, int maxNeighbours) {
     this.chosen = new ArrayList<>(kept);
@@ -34,9 +35,9 @@ final class RosterBuilder {
     this.maxNeighbours = maxNeighbours;
   }
 
-  /** Says whether the bytes that servers hold count before the number of their replicas. */
-  RosterBuilder bySize(boolean isWanted) {
-    isBySize = isWanted;
+  /** Given the board's size, the servers' heaps count before the number of their replicas. */
+  RosterBuilder bySize(@Nullable Integer bytes) {
+    boardBytes = bytes;
     return this;
   }
 
@@ -54,12 +55,15 @@ final class RosterBuilder {
 
   /** Adds eligible servers from the cell until the roster has this size, or none is left. */
   RosterBuilder fill(int size, Cell cell, Predicate<Load> isEligible) {
+    boolean knowsHeaps =
+        boardBytes != null && cell.members().stream().allMatch(host -> host.heapBytes > 0);
     Comparator<Load> fittest =
         Comparator.<Load, Boolean>comparing(this::replacesSibling)
             .thenComparingInt(this::inZoneOf)
             .thenComparing(load -> !hasRoomFor(load))
             .thenComparing(load -> !participants.contains(load))
-            .thenComparingLong(load -> isBySize ? load.host.bytes : 0)
+            .thenComparingDouble(
+                load -> bytesWithBoardOn(load.host) / (knowsHeaps ? load.host.heapBytes : 1))
             .thenComparingInt(load -> load.replicas)
             .thenComparingInt(load -> load.preferredSequencerCount);
     while (size() < size) {
@@ -79,6 +83,10 @@ final class RosterBuilder {
       add(best);
     }
     return this;
+  }
+
+  private double bytesWithBoardOn(Host host) {
+    return boardBytes == null ? 0 : (double) (host.bytes + boardBytes);
   }
 
   /** Such a lane is the last resort, because the roster must shrink before it can join. */

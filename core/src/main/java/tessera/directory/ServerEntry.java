@@ -16,6 +16,7 @@ import tessera.base.ServerId;
  * @param siblings the incarnations of its lanes from 1 on. It is left out for a server with one
  *     lane, so that older data keeps its hash
  * @param build left out if the server has not registered since format 10
+ * @param heapBytes left out if the server has not registered in format 12
  */
 public record ServerEntry(
     Member member,
@@ -23,7 +24,8 @@ public record ServerEntry(
     String zone,
     List<String> apps,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> siblings,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Build build) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Build build,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long heapBytes) {
   public ServerEntry {
     siblings = siblings == null || siblings.isEmpty() ? null : List.copyOf(siblings);
     if (siblings != null && siblings.size() >= ServerId.MAX_LANES) {
@@ -32,11 +34,11 @@ public record ServerEntry(
   }
 
   public ServerEntry(Member member, Address address, String zone, List<String> apps, Build build) {
-    this(member, address, zone, apps, null, build);
+    this(member, address, zone, apps, null, build, null);
   }
 
   public ServerEntry(Member member, Address address, String zone) {
-    this(member, address, zone, List.of(), null, null);
+    this(member, address, zone, List.of(), null, null, null);
   }
 
   public ServerId id() {
@@ -53,7 +55,11 @@ public record ServerEntry(
   }
 
   public ServerEntry withSiblings(List<Long> incarnations) {
-    return new ServerEntry(member, address, zone, apps, incarnations, build);
+    return new ServerEntry(member, address, zone, apps, incarnations, build, heapBytes);
+  }
+
+  public ServerEntry withHeap(@Nullable Long bytes) {
+    return new ServerEntry(member, address, zone, apps, siblings, build, bytes);
   }
 
   /** Returns this entry as it stands for a lane from 1 on. One that is gone has no incarnation. */
@@ -61,6 +67,12 @@ public record ServerEntry(
     long incarnation =
         siblings != null && lane.lane() < laneCount() ? siblings.get(lane.lane() - 1) : 0;
     return new ServerEntry(
-        new Member(lane, incarnation), address.withLane(lane.lane()), zone, apps, siblings, build);
+        new Member(lane, incarnation),
+        address.withLane(lane.lane()),
+        zone,
+        apps,
+        siblings,
+        build,
+        heapBytes);
   }
 }

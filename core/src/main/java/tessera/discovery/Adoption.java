@@ -194,7 +194,7 @@ public final class Adoption {
   public List<Seal> seals() {
     return Stream.concat(
             boards.all().stream()
-                .filter(Board::isSealed)
+                .filter(LoggedEdits::hasSafeSeal)
                 .map(it -> new Seal(it.group().id().number(), it.group().logEra())),
             mirror.directory().knownDeletedBoards().stream()
                 .filter(it -> it.sealedEra() != null)

@@ -40,6 +40,12 @@ public final class BoardLocationCache {
 
   private static final long REFRESH_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+  /**
+   * An entry outranks an answer with a lower epoch only for this long after a keeper has given it.
+   * That answer may be from a keeper that is behind, but an adoption lowers epochs for good.
+   */
+  private static final long TRUSTED_NANOS = SECONDS.toNanos(2);
+
   record CachedLocation(Route route, String app, List<Report.Site> sites, long fetchedNanos) {}
 
   private final Siblings<BoardLocationCache> lanes;
@@ -133,14 +139,24 @@ public final class BoardLocationCache {
   @Nullable Route latest(Route route) {
     CachedLocation cached = cache.get(route.board());
     if (deleted.contains(route.group())
-        || (cached != null && cached.route().group().number() > route.group().number())) {
+        || (cached != null
+            && isTrusted(cached)
+            && cached.route().group().number() > route.group().number())) {
       return null;
     }
     if (cached == null || clock.nanos() - cached.fetchedNanos() > FRESH_NANOS) {
       // The group was founded before this lookup, so "no such board" means that it was deleted.
       refresh(route.board(), () -> addBounded(deleted, route.group()));
     }
-    return cached != null && isLater(cached.route(), route) ? cached.route() : route;
+    return cached != null
+            && cached.route().group().equals(route.group())
+            && (isTrusted(cached) || isLater(cached.route(), route))
+        ? cached.route()
+        : route;
+  }
+
+  private boolean isTrusted(CachedLocation location) {
+    return clock.nanos() - location.fetchedNanos() < TRUSTED_NANOS;
   }
 
   /** Starts a background lookup, unless one is in progress. */
@@ -167,6 +183,7 @@ public final class BoardLocationCache {
     CachedLocation old = cache.get(board);
     // After the directory has lost edits, a name may go back to a group with a lower number.
     if (old != null
+        && isTrusted(old)
         && isLater(old.route(), route)
         && (!question.isFresh() || old.route().group().equals(route.group()))) {
       return old.route(); // This keeper is behind the one asked before.

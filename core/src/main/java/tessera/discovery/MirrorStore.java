@@ -10,6 +10,7 @@ import tessera.api.Event;
 import tessera.api.EventCodec;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryMirror;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -91,6 +92,14 @@ public final class MirrorStore implements DirectoryMirror.Listener {
       save();
     }
     saver.setWithin(SAVE_DELAY_NANOS);
+  }
+
+  /** A board's replicas lack its settings, so these go to the disk ahead of its first entries. */
+  @Override
+  public void onBoardChanged(BoardEntry board) {
+    if (board.founding() != null && board.settings().guidePlacement()) {
+      saver.setWithin(0);
+    }
   }
 
   /** A restart must not bring back a copy that is known to be wrong. */

@@ -342,8 +342,10 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     boolean hasCopies =
         mirror.directory().format() >= Formats.RECORDED_COPIES
             && !requireNonNull(lanesWithCopies).isEmpty();
+    ServerEntry entry =
+        mirror.directory().format() >= Formats.HEAP_PLACEMENT ? self : self.withHeap(null);
     directory.submit(
-        new DirectoryChange.Register(self, replaces, hasCopies ? lanesWithCopies : null),
+        new DirectoryChange.Register(entry, replaces, hasCopies ? lanesWithCopies : null),
         answer -> {
           if (answer instanceof Answer.Rejected rejected
               && rejected.reason().equals(ChangeRejection.FULL.name())) {

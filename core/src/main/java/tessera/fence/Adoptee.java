@@ -39,8 +39,8 @@ public final class Adoptee {
   /** A refusal seldom changes, and each request lists all of this server's boards. */
   private static final long REFUSED_PAUSE_NANOS = SECONDS.toNanos(10);
 
-  /** So many fit in a call's time. Those of the latest boards are shown. */
-  private static final int MAX_SEALS = 10_000;
+  /** So many fit in a call's time. Those of the latest boards come first. */
+  public static final int MAX_SEALS = 10_000;
 
   private final ServerId self;
   private final Siblings<Adoptee> lanes;
@@ -67,7 +67,7 @@ public final class Adoptee {
     this.fence = fence;
     this.calls = calls;
     this.clock = clock;
-    calls.serve(Command.ShowHoldings.class, (unused, answer) -> showWithSeals(answer));
+    calls.serve(Command.ShowHoldings.class, this::showWithSeals);
     calls.serve(Command.TakeCluster.class, this::passOn);
   }
 
@@ -80,13 +80,15 @@ public final class Adoptee {
     showHoldings(shown -> askToJoin(descendant, shown));
   }
 
-  private void showWithSeals(Consumer<Answer> answer) {
+  private void showWithSeals(Command.ShowHoldings request, Consumer<Answer> answer) {
     lanes.readAll(
         lane -> lane.adoption.seals(),
         all -> {
           List<Seal> seals =
               all.stream()
                   .flatMap(List::stream)
+                  .filter(
+                      it -> request.sealsThrough() == null || it.group() <= request.sealsThrough())
                   .sorted(Comparator.comparingInt(Seal::group).reversed())
                   .distinct()
                   .limit(MAX_SEALS)

@@ -7,10 +7,8 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 import tessera.app.App;
-import tessera.app.Hold;
 import tessera.app.State;
 import tessera.app.StateHash;
-import tessera.app.VersionedState;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -42,6 +40,7 @@ final class ReplayLog {
 
   private final byte[] baseJson;
   private final List<Step> steps = new ArrayList<>();
+  private final Replay replay;
   private long stepBytes;
   private StateHash hash;
 
@@ -57,6 +56,7 @@ final class ReplayLog {
 
   private ReplayLog(byte[] baseJson, StateHash hash) {
     this.baseJson = baseJson;
+    this.replay = new Replay(baseJson, steps);
     this.hash = hash;
     this.measuredBytes = baseJson.length;
   }
@@ -192,18 +192,26 @@ final class ReplayLog {
    * from the original.
    */
   State rebuild(App app) {
-    State state = app.restore(baseJson);
-    for (Step step : steps) {
-      if (step.wasHeld) {
-        ((Hold) VersionedState.holdAgain(state, step.opsJson)).apply(step.seq);
-      } else {
-        AppResultValidator.require(
-            state.apply(step.opsJson, step.seq).isEmpty(), "what applied once applies again");
-      }
-    }
+    State state = replay.build(app);
     AppResultValidator.require(
         hash.equals(state.hash()), "a restored state has its original's hash");
     return state;
+  }
+
+  List<Step> steps() {
+    return List.copyOf(steps);
+  }
+
+  /** Returns a log with the same base, whose steps lead to a state with that hash. */
+  ReplayLog withSteps(List<Step> others, StateHash hashAfter) {
+    var log = new ReplayLog(baseJson, hashAfter);
+    others.forEach(step -> log.add(step, hashAfter));
+    return log;
+  }
+
+  /** Applies these steps to the base. It throws whatever the app throws. */
+  State replay(App app, List<Step> taken) {
+    return new Replay(baseJson, taken).build(app);
   }
 
   private long budgetBytes() {

@@ -2,11 +2,11 @@ package tessera.kept;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import tessera.board.BoardTable;
 import tessera.board.history.KeptHistory;
 import tessera.group.api.SetAsideCopy;
-import tessera.group.store.SetAsideCopies;
 import tessera.log.Log;
 
 /**
@@ -20,10 +20,10 @@ final class CopyHistories {
   /**
    * Must run before the boards are recovered, which erases every history that nobody has opened.
    */
-  CopyHistories(SetAsideCopies setAside, BoardTable boards, Log log) {
+  CopyHistories(List<SetAsideCopy> expiring, BoardTable boards, Log log) {
     this.boards = boards;
     var ledgers = new HashSet<>(log.ledgers(Log.Namespace.HISTORY));
-    for (SetAsideCopy copy : setAside.followExpiring(this::onDropped)) {
+    for (SetAsideCopy copy : expiring) {
       if (ledgers.contains(KeptHistory.ledgerNumberOf(copy))) {
         of(copy);
       }
@@ -36,7 +36,7 @@ final class CopyHistories {
         : byNumber.computeIfAbsent(copy.number(), unused -> boards.historyOf(copy));
   }
 
-  private void onDropped(SetAsideCopy copy) {
+  void onDropped(SetAsideCopy copy) {
     KeptHistory history = byNumber.remove(copy.number());
     if (history != null) {
       history.release();

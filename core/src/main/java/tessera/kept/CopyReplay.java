@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.app.App;
+import tessera.app.State;
+import tessera.board.BackupReader;
+import tessera.board.CheckpointSize;
 import tessera.board.Salvage;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardRefusals;
@@ -41,11 +45,19 @@ final class CopyReplay {
   /** The page has every edit so far that follows this {@code seq}. */
   private long pageAfter;
 
+  private long logBytes;
+
+  /** What the checkpoint may take once decoded. That is too rough to refuse a copy by. */
+  private long undecodedBytes;
+
   // The first is set until the pass ends, and then either the summary or the failure.
   private @Nullable Salvage salvage;
   private @Nullable CopySummary summary;
   private @Nullable Answer failure;
   private Event.@Nullable Snapshot snapshot;
+
+  /** The state as a backup needs it. For a user's app it is made only if a backup asks. */
+  private @Nullable Answer forBackup;
 
   CopyReplay(String name, SetAsideCopy copy, List<App> apps, LongUnaryOperator renumbering) {
     this.name = name;
@@ -55,11 +67,14 @@ final class CopyReplay {
 
   /** Whether this pass has kept what the request needs. */
   boolean mayServe(Request request) {
+    if (request instanceof BackupRequest.Copy) {
+      return snapshot == null || forBackup != null || failure != null;
+    }
     return !(request instanceof Request.History it) || it.after() >= pageAfter;
   }
 
   long heapBytes() {
-    return salvage == null ? 0 : salvage.heapBytes();
+    return salvage == null ? 0 : Math.max(salvage.heapBytes(), undecodedBytes);
   }
 
   /** Goes one step further, towards the answer to a request that it {@link #mayServe}. */
@@ -72,10 +87,16 @@ final class CopyReplay {
             BoardRefusals.overloaded(
                 "its server lacks the memory to read " + name + "; see `tessera salvage --help`");
       } else if (step instanceof SetAsideCursor.Piece piece) {
+        logBytes += piece.bytes().length;
         open.reader().accept(piece.bytes(), piece.isOfCheckpoint());
+        undecodedBytes =
+            open.machine() == null && piece.isOfCheckpoint()
+                ? undecodedBytes + CheckpointSize.roughBytesOf(piece.bytes())
+                : 0;
         return;
       } else if (step instanceof SetAsideCursor.End end) {
-        finish(open, open.reader().finish(end.isWhole()));
+        finish(open, end.isWhole());
+        prepareBackup(open, request, roomBytes - open.heapBytes());
       } else {
         failure = RoutingRefusals.catchingUp(name + " was moved on its disk while it was read");
       }
@@ -104,6 +125,8 @@ final class CopyReplay {
       return pageFor(history);
     } else if (summary == null) {
       return null;
+    } else if (request instanceof BackupRequest.Copy copy) {
+      return snapshot == null ? stateFor(copy.asRead()) : forBackup;
     }
     return request instanceof Request.Read read
         ? stateFor(read)
@@ -146,12 +169,24 @@ final class CopyReplay {
     }
   }
 
-  private void finish(Salvage ended, boolean isWhole) {
+  private void finish(Salvage ended, boolean isReadWhole) {
+    boolean isWhole = ended.reader().finish(isReadWhole);
     BoardStateMachine machine = ended.machine();
     if (machine == null) {
       summary =
           new CopySummary(
-              "", "", 0, 0, renumbering, ended.jumps(), ended.era(), !isWhole, List.of());
+              "",
+              "",
+              0,
+              0,
+              renumbering,
+              ended.jumps(),
+              0,
+              ended.roster(),
+              !isWhole,
+              logBytes,
+              isReadWhole,
+              List.of());
       return;
     }
     BoardContent content = machine.content();
@@ -185,9 +220,29 @@ final class CopyReplay {
             found.applyAsLong(ended.firstSeq()),
             found,
             ended.jumps(),
-            ended.era(),
+            ended.safeSeq(),
+            ended.roster(),
             !isWhole || !held.isEmpty(),
+            logBytes,
+            isReadWhole,
             last);
+  }
+
+  private void prepareBackup(Salvage ended, Request request, long freeBytes) {
+    BoardStateMachine machine = ended.machine();
+    Event.Snapshot shown = snapshot;
+    if (machine == null || shown == null) {
+      return;
+    }
+    State state = machine.content().state();
+    if (request instanceof BackupRequest.Copy || !BackupReader.needsTest(state)) {
+      byte[] saved = BackupReader.restorableCopyOf(state, shown.stateJson(), freeBytes);
+      forBackup =
+          saved == null
+              ? impossible("its server lacks the memory to test that " + name + " can be restored")
+              : new Answer.Found(
+                  new Event.Snapshot(name, shown.seq(), shown.hash(), 0, saved, List.of()));
+    }
   }
 
   private static Answer impossible(String why) {

@@ -1,8 +1,13 @@
 package tessera.kept;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -20,6 +25,9 @@ public final class CopyReporter implements DirectoryMirror.Listener {
   /** Most copies turn out to be redundant within this time. */
   private static final long DELAY_NANOS = SECONDS.toNanos(1);
 
+  /** A list needs no directory, so it waits no longer than this for one. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(250);
+
   /** So many fit in one change. */
   private static final int MAX_COPIES = 1_000;
 
@@ -28,6 +36,8 @@ public final class CopyReporter implements DirectoryMirror.Listener {
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
   private final Clock.Timer timer;
+  private final Clock.Timer patienceTimer;
+  private final List<Runnable> waitingLists = new ArrayList<>();
 
   /** What the directory has on record, or null if that is not known. */
   private @Nullable List<Report.KeptCopy> recorded = List.of();
@@ -48,7 +58,9 @@ public final class CopyReporter implements DirectoryMirror.Listener {
     this.mirror = mirror;
     this.directory = directory;
     this.timer = clock.timer(this::report);
-    copies.useListener(() -> timer.setWithin(DELAY_NANOS));
+    this.patienceTimer = clock.timer(this::answerLists);
+    copies.useRecord(this::afterRecorded);
+    copies.addListener(() -> timer.setWithin(DELAY_NANOS));
   }
 
   @Override
@@ -69,6 +81,33 @@ public final class CopyReporter implements DirectoryMirror.Listener {
       timer.setWithin(DELAY_NANOS);
     }
     return hasHadCopies;
+  }
+
+  private void afterRecorded(Runnable list) {
+    waitingLists.add(list);
+    patienceTimer.setWithin(PATIENCE_NANOS);
+    reportForLists();
+  }
+
+  private void reportForLists() {
+    Set<String> names =
+        Stream.ofNullable(recorded)
+            .flatMap(List::stream)
+            .map(Report.KeptCopy::board)
+            .collect(toSet());
+    if (format < Formats.RECORDED_COPIES
+        || copies.listLasting().stream().allMatch(it -> names.contains(it.board()))) {
+      answerLists();
+    } else {
+      report();
+    }
+  }
+
+  private void answerLists() {
+    patienceTimer.cancel();
+    List<Runnable> due = List.copyOf(waitingLists);
+    waitingLists.clear();
+    due.forEach(Runnable::run);
   }
 
   private void report() {
@@ -93,6 +132,9 @@ public final class CopyReporter implements DirectoryMirror.Listener {
             isReporting = false;
             recorded = isTaken ? all : null;
             timer.setWithin(DELAY_NANOS);
+            if (isTaken && !waitingLists.isEmpty()) {
+              reportForLists();
+            }
           }
         });
   }

@@ -1,9 +1,14 @@
 package tessera.kept;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
@@ -13,134 +18,193 @@ import tessera.api.Request;
 import tessera.api.Siblings;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardRefusals;
-import tessera.directory.DirectoryMirror;
-import tessera.directory.FleetPosition;
-import tessera.discovery.AddressDistributor;
 import tessera.discovery.BoardResolver;
-import tessera.discovery.DirectoryForwarder;
-import tessera.group.api.Roster;
-import tessera.routing.Route;
-import tessera.routing.Router;
-import tessera.routing.RoutingRefusals;
-import tessera.routing.ServerRequestHandler;
-import tessera.routing.TimeoutQueue;
 
 /**
- * Takes a request for a kept copy to the server that has it. The copy's name says which servers
- * that may be, and a whole mirror has their addresses, so the directory itself is never asked.
+ * Takes a request for a kept copy to the servers that have it. The copy's name says which server
+ * may have made it, and a whole mirror has the others and their addresses. So the directory itself
+ * is asked only before a copy is denied.
  */
 public record CopyRouter(
-    ServerId self,
     Siblings<KeptCopies> lanes,
-    DirectoryMirror mirror,
-    DirectoryForwarder keepers,
-    AddressDistributor addresses,
-    Router router,
-    CopyDeletion deletion,
-    TimeoutQueue deadlines) {
+    Siblings<CopyReceiver> receivers,
+    CopyCalls calls,
+    CopyDeletion deletion) {
+
+  /** A server that has the copy itself waits no longer than this to hear of the others. */
+  private static final long LOOKUP_NANOS = MILLISECONDS.toNanos(500);
+
+  private enum Here {
+    KEPT,
+    DELETED,
+    ABSENT
+  }
 
   /** Whether the request concerns kept copies alone. {@link BoardResolver} refuses any other. */
   public static boolean includes(Request request) {
     Request inner = unwrapped(request);
     return inner instanceof Command.ListCopies
         || inner instanceof Command.LocateCopy
+        || inner instanceof Command.DenyCopy
+        || inner instanceof Command.PlanCopies
+        || inner instanceof Command.Duplication
         || KeptCopyName.matches(boardIn(inner));
   }
 
   /** Answers a client's request that this class {@link #includes} exactly once, by the deadline. */
   public void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
     String name = boardIn(request);
-    if (request instanceof BackupRequest.Export export) {
+    if (request instanceof BackupRequest.Export export && !(export instanceof BackupRequest.Copy)) {
       submit(export.asRead(), deadlineNanos, read -> answer.accept(export.answerFrom(read)));
     } else if (request instanceof Command.Delete) {
-      askHolder(
+      delete(
           request,
           deletion.deadlineOfServer(deadlineNanos),
           given -> deletion.conclude(name, given, deadlineNanos, answer));
-    } else if (request instanceof Request.Read || request instanceof Request.History) {
-      askHolder(request, deadlineNanos, answer);
+    } else if (request instanceof Request.Read
+        || request instanceof Request.History
+        || request instanceof BackupRequest.Copy) {
+      locate(name, deadlineNanos, holders -> read(holders, request, deadlineNanos, answer), answer);
     } else {
       answer.accept(BoardRefusals.keptCopy(name));
     }
   }
 
-  private void askHolder(Request request, long deadlineNanos, Consumer<Answer> answer) {
+  /** Finds at least one server to ask, or else the answer. */
+  private void locate(
+      String name, long deadlineNanos, Consumer<List<ServerId>> found, Consumer<Answer> otherwise) {
     lanes.readAll(
-        lane -> lane.has(boardIn(request)),
-        have -> {
-          if (have.contains(true)) {
-            ask(self, request, deadlineNanos, answer);
+        lane -> lane.has(name) ? Here.KEPT : lane.hasDeleted(name) ? Here.DELETED : Here.ABSENT,
+        here -> {
+          if (here.contains(Here.KEPT)) {
+            long nowNanos = calls.deadlines().nanos();
+            long soonNanos = nowNanos + Math.min(LOOKUP_NANOS, (deadlineNanos - nowNanos) / 4);
+            lookUp(name, List.of(calls.self()), soonNanos, found, otherwise);
+          } else if (here.contains(Here.DELETED)) {
+            serve(new Request.Read(name, OptionalLong.empty()), otherwise);
           } else {
-            askElsewhere(request, deadlineNanos, answer);
+            lookUp(name, List.of(), deadlineNanos, found, otherwise);
           }
         });
   }
 
-  private void askElsewhere(Request request, long deadlineNanos, Consumer<Answer> answer) {
-    locate(
-        boardIn(request),
+  private void lookUp(
+      String name,
+      List<ServerId> own,
+      long deadlineNanos,
+      Consumer<List<ServerId>> found,
+      Consumer<Answer> otherwise) {
+    calls.inquire(
+        new Command.LocateCopy(name),
         deadlineNanos,
-        found -> {
-          if (found instanceof Report.Sites holders) {
-            holders.sites().forEach(addresses::learn);
-            List<ServerId> servers = holders.sites().stream().map(Report.Site::server).toList();
-            askInTurn(
-                servers, request, deadlineNanos, last -> answer.accept(finalAnswer(request, last)));
+        answer -> {
+          var holders = new ArrayList<ServerId>();
+          if (answer instanceof Report.Sites known) {
+            known.sites().forEach(calls.addresses()::learn);
+            known.sites().forEach(site -> holders.add(site.server()));
+          }
+          // This server goes first, unless the others may have more of the copy.
+          for (ServerId self : own) {
+            holders.add(holders.remove(self.host()) ? 0 : holders.size(), self);
+          }
+          if (holders.isEmpty() || isNotFound(answer)) {
+            otherwise.accept(answer);
           } else {
-            answer.accept(found);
+            found.accept(holders);
           }
         });
+  }
+
+  private void read(
+      List<ServerId> holders, Request request, long deadlineNanos, Consumer<Answer> answer) {
+    askInTurn(
+        holders,
+        request,
+        deadlineNanos,
+        given -> {
+          if (isNotFound(given) && calls.hasDuplicates()) {
+            var deny = new Command.DenyCopy(boardIn(request), ServerId.hostsOf(holders));
+            calls.inquire(deny, deadlineNanos, answer);
+          } else {
+            answer.accept(given);
+          }
+        });
+  }
+
+  /**
+   * One holder's deletion is enough, since it reaches the others through the directory. A deletion
+   * may be repeated. A mistyped name does not get here, thanks to its checksum.
+   */
+  private void delete(Request request, long deadlineNanos, Consumer<Answer> answer) {
+    String name = boardIn(request);
+    var answers = new ArrayList<Answer>();
+    ObjIntConsumer<Answer> gather =
+        (given, expected) -> {
+          answers.add(given);
+          if (answers.size() == expected) {
+            answer.accept(
+                answers.stream()
+                    .filter(it -> !isNotFound(it))
+                    .min(
+                        Comparator.comparingInt(
+                            it -> it instanceof Report ? 0 : it instanceof Answer.Refused ? 2 : 1))
+                    .orElse(KeptCopies.deleted(name)));
+          }
+        };
+    locate(
+        name,
+        deadlineNanos,
+        holders ->
+            holders.forEach(
+                holder ->
+                    calls.ask(
+                        holder,
+                        name,
+                        request,
+                        deadlineNanos,
+                        it -> gather.accept(it, holders.size()))),
+        given -> gather.accept(given, 1));
   }
 
   /** Answers a request that another server, or this one, has forwarded here. */
   public void serve(Request forwarded, Consumer<Answer> answer) {
     Request request = unwrapped(forwarded);
     if (request instanceof Command.ListCopies) {
-      lanes.readAll(
+      lanes.<Report.Copies>askAll(
           KeptCopies::list,
           all ->
               answer.accept(
                   new Report.Copies(all.stream().flatMap(it -> it.copies().stream()).toList())));
-    } else if (request instanceof Command.LocateCopy locate) {
-      answer.accept(holdersOf(locate.board()));
+    } else if (request instanceof Command.Inquiry inquiry) {
+      long millis = forwarded instanceof Request.Referral it ? it.timeoutMillis() : 0;
+      calls.serve(inquiry, calls.deadlines().nanos() + MILLISECONDS.toNanos(millis), answer);
+    } else if (request instanceof Command.CheckCopy check) {
+      boolean isStaying = calls.isStaying();
+      askLanes((lane, its) -> lane.check(check.board(), isStaying, its), answer);
+    } else if (request instanceof Command.Duplication step) {
+      int lane = Math.floorMod(step.board().hashCode(), receivers.count());
+      Consumer<Answer> back = receivers.callbackFrom(lane, answer);
+      receivers.tell(lane, receiver -> receiver.serve(step, back));
     } else {
-      // Every lane is asked, since each says that it has no such copy only after a sync.
-      lanes.<Answer>askAll(
-          (lane, its) -> lane.serve(boardIn(request), request, its),
-          all ->
-              answer.accept(
-                  all.stream().filter(it -> !isNotFound(it)).findAny().orElse(all.get(0))));
+      askLanes((lane, its) -> lane.serve(boardIn(request), request, its), answer);
     }
   }
 
-  private void locate(String name, long deadlineNanos, Consumer<Answer> found) {
-    if (mirror.isWhole()) {
-      found.accept(holdersOf(name));
-    } else {
-      keepers.refer(new Command.LocateCopy(name), deadlineNanos, found);
-    }
-  }
-
-  private Answer holdersOf(String name) {
-    if (!mirror.isWhole() || mirror.seq() == 0) {
-      return RoutingRefusals.catchingUp(self + " lacks the whole directory");
-    }
-    List<ServerId> holders =
-        mirror.directory().positions().stream()
-            .map(FleetPosition::id)
-            .filter(server -> KeptCopyName.mayBeOn(name, server))
-            .toList();
-    // A mirror may be behind, so it cannot tell that there is no such server.
-    return holders.isEmpty()
-        ? RoutingRefusals.catchingUp(self + " does not know the server that has " + name)
-        : new Report.Sites(addresses.sitesOf(holders));
+  /** Every lane is asked, since each says that it has no such copy only after a sync. */
+  private void askLanes(
+      BiConsumer<KeptCopies, Consumer<Answer>> question, Consumer<Answer> answer) {
+    lanes.askAll(
+        question,
+        all ->
+            answer.accept(all.stream().filter(it -> !isNotFound(it)).findAny().orElse(all.get(0))));
   }
 
   /** Says that there is no such board only if each of the servers does. */
   private void askInTurn(
       List<ServerId> servers, Request request, long deadlineNanos, Consumer<Answer> answer) {
-    ask(
+    calls.ask(
         servers.get(0),
+        boardIn(request),
         request,
         deadlineNanos,
         first -> {
@@ -154,23 +218,6 @@ public record CopyRouter(
                 later -> answer.accept(isNotFound(later) ? first : later));
           }
         });
-  }
-
-  /** A command goes as a referral, so that one without an answer is unknown instead of refused. */
-  private void ask(ServerId server, Request request, long deadlineNanos, Consumer<Answer> answer) {
-    long leftMillis = NANOSECONDS.toMillis(Math.max(0, deadlineNanos - deadlines.nanos()));
-    router.submit(
-        new Route(boardIn(request), ServerRequestHandler.GROUP, new Roster(List.of(server))),
-        request instanceof Command ? new Request.Referral(request, leftMillis) : request,
-        deadlineNanos,
-        reply -> answer.accept(reply.answer()));
-  }
-
-  /** A deletion may be repeated. A mistyped name does not get here, thanks to its checksum. */
-  private static Answer finalAnswer(Request request, Answer last) {
-    return request instanceof Command.Delete delete && isNotFound(last)
-        ? KeptCopies.deleted(delete.board())
-        : last;
   }
 
   private static boolean isNotFound(Answer answer) {

@@ -7,6 +7,7 @@ import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.board.machine.SeqJumps;
+import tessera.group.api.Roster;
 
 /**
  * What a replay of a whole copy has found.
@@ -15,8 +16,11 @@ import tessera.board.machine.SeqJumps;
  * @param app is empty then too
  * @param checkpointSeq the {@code seq} at which the copy's log begins
  * @param renumbering gives an edit's final {@code seq}, from the one at which it was applied
- * @param era that of the copy's last view
+ * @param safeSeq the later edits may not have reached a majority
+ * @param roster that of the copy's last view
  * @param isInDoubt whether the copy is damaged, or holds part of a multi-board edit
+ * @param logBytes how much of its log was read
+ * @param isReadWhole whether that is all that this server was given
  * @param lastEdits is empty only if the board was never edited
  */
 record CopySummary(
@@ -26,20 +30,27 @@ record CopySummary(
     long checkpointSeq,
     LongUnaryOperator renumbering,
     SeqJumps jumps,
-    int era,
+    long safeSeq,
+    Roster roster,
     boolean isInDoubt,
+    long logBytes,
+    boolean isReadWhole,
     List<Mark> lastEdits) {
 
   /** An edit and its result. The id is unknown if a checkpoint has replaced the edit. */
   record Mark(long seq, StateHash hash, @Nullable EditId id) {
     static Mark of(Event.Edit edit) {
-      return new Mark(edit.seq(), edit.hash(), new EditId(edit.subject(), edit.client(), edit.n()));
+      return new Mark(edit.seq(), edit.hash(), edit.id());
     }
 
     /** A survivor's last edits get new numbers, so the {@code seq} counts only without an id. */
     boolean matches(Event.Edit edit) {
       return hash.equals(edit.hash()) && (id == null ? seq == edit.seq() : id.equals(of(edit).id));
     }
+  }
+
+  int era() {
+    return roster.era();
   }
 
   boolean hasCheckpointedEditsAfter(long after) {
@@ -49,6 +60,17 @@ record CopySummary(
 
   CopySummary withoutEdits() {
     return new CopySummary(
-        board, app, seq, checkpointSeq, renumbering, jumps, era, isInDoubt, List.of());
+        board,
+        app,
+        seq,
+        checkpointSeq,
+        renumbering,
+        jumps,
+        safeSeq,
+        roster,
+        isInDoubt,
+        logBytes,
+        isReadWhole,
+        List.of());
   }
 }

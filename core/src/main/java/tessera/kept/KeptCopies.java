@@ -1,24 +1,30 @@
 package tessera.kept;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.HistoryGaps;
 import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.app.App;
 import tessera.base.CopyRoom;
+import tessera.base.Formats;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.HistoryPage;
@@ -50,32 +56,13 @@ public final class KeptCopies {
   /** A request is refused after this long, but its replay goes on for the client's next try. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
-  private final class Kept {
-    final String name;
-    final SetAsideCopy copy;
-    final KeptHistory history;
-    @Nullable CopySummary summary;
-
-    Kept(String name, SetAsideCopy copy) {
-      this.history = histories.of(copy);
-      this.name = name;
-      this.copy = copy;
-    }
-
-    long historyAfter(CopySummary known) {
-      return history.after(known.jumps(), known.checkpointSeq());
-    }
-
-    /** A replica that restarted before it knew its first message to be safe had no name. */
-    String original() {
-      return copy.name().isEmpty() && summary != null ? summary.board() : copy.name();
-    }
-  }
+  private static final long REEXAMINATION_NANOS = MINUTES.toNanos(1);
 
   private final ServerId self;
   private final SetAsideCopies setAside;
   private final FrozenLogs frozen;
   private final RedundancyCheck redundancy;
+  private final RedoOffers offers;
   private final CoveredCopies covered;
   private final CopyHistories histories;
   private final Consumer<Runnable> afterSync;
@@ -83,11 +70,15 @@ public final class KeptCopies {
   private final Clock clock;
   private final CopyReader reader;
   private final Clock.Timer examinationTimer;
-  private final Map<String, Kept> byName = new LinkedHashMap<>();
-  private Runnable listener = () -> {};
+  private final Map<String, LocalCopy> byName = new LinkedHashMap<>();
+  private Consumer<Runnable> afterRecorded = Runnable::run;
+  private final List<Runnable> listeners = new ArrayList<>();
+
+  /** The copies that were deleted or found redundant, by name, until they expire. */
+  private final Map<String, SetAsideCopy> released = new LinkedHashMap<>();
 
   /** They are examined one by one, so that a client's read waits behind one of them at most. */
-  private final ArrayDeque<Kept> unexamined = new ArrayDeque<>();
+  private final ArrayDeque<LocalCopy> unexamined = new ArrayDeque<>();
 
   /**
    * Finds the copies in the log, and follows those that are made later.
@@ -110,8 +101,18 @@ public final class KeptCopies {
     this.setAside = setAside;
     this.frozen = frozen;
     this.redundancy = redundancy;
+    this.offers =
+        new RedoOffers(
+            self,
+            redundancy.resolver(),
+            redundancy.router(),
+            deadlines,
+            frozen.log()::format,
+            new DeliveredSeqs(frozen.boards()));
     this.covered = new CoveredCopies(setAside, redundancy, clock);
-    this.histories = new CopyHistories(setAside, frozen.boards(), frozen.log());
+    List<SetAsideCopy> expiring = setAside.followExpiring(this::onDropped);
+    expiring.forEach(this::noteRelease);
+    this.histories = new CopyHistories(expiring, frozen.boards(), frozen.log());
     this.afterSync = afterSync;
     this.deadlines = deadlines;
     this.clock = clock;
@@ -119,7 +120,7 @@ public final class KeptCopies {
         new CopyReader(setAside, apps, roomBytes, copyRoom, this::onReadThrough, clock, metrics);
     this.examinationTimer = clock.timer(this::examineFirst);
     setAside.followLost(this::onSetAside);
-    frozen.follow(() -> listener.run());
+    frozen.follow(this::onChanged);
   }
 
   /** Replaces the deterministic worker. */
@@ -127,31 +128,96 @@ public final class KeptCopies {
     reader.useWorker(worker);
   }
 
-  public Report.Copies list() {
-    updateFrozen("");
-    return new Report.Copies(byName.values().stream().map(this::describe).toList());
+  /** Sets what runs an action once the directory knows this lane's copies, or has not answered. */
+  void useRecord(Consumer<Runnable> other) {
+    afterRecorded = other;
   }
 
-  /** Leaves out the replicas that count as copies only for as long as a fence lasts. */
+  /** Lists the copies once they are on record, so that one which was shown stays listed. */
+  void list(Consumer<Report.Copies> done) {
+    afterRecorded.accept(() -> done.accept(listNow()));
+  }
+
+  private Report.Copies listNow() {
+    updateFrozen("");
+    return new Report.Copies(byName.values().stream().map(kept -> kept.describe(self)).toList());
+  }
+
+  /**
+   * Has the deleted copies too, but no replica that is a copy only for as long as a fence lasts.
+   */
   List<Report.KeptCopy> listLasting() {
     updateFrozen("");
-    return byName.values().stream()
-        .filter(kept -> !kept.copy.isInPlace() || frozen.isSuperseded(kept.copy.group()))
-        .map(this::describe)
+    return Stream.concat(
+            byName.values().stream()
+                .filter(kept -> !kept.copy.isInPlace() || frozen.isSuperseded(kept.copy.group()))
+                .map(kept -> kept.describe(self)),
+            released.keySet().stream()
+                .filter(this::hasDeleted)
+                .map(name -> Report.KeptCopy.deleted(name, self)))
         .toList();
   }
 
-  /** Sets what runs whenever {@link #listLasting} may have changed. */
-  void useListener(Runnable other) {
-    listener = other;
+  /** Names the copies that are set aside. A frozen replica may yet change, or go on. */
+  List<String> namesSetAside() {
+    return byName.values().stream().filter(it -> !it.copy.isInPlace()).map(it -> it.name).toList();
+  }
+
+  @Nullable LocalCopy named(String name) {
+    return byName.get(name);
+  }
+
+  /** Returns an empty history for a copy that is about to arrive. */
+  KeptHistory newHistoryOf(SetAsideCopy copy) {
+    KeptHistory history = histories.of(copy);
+    history.release();
+    return history;
+  }
+
+  boolean hasDeleted(String name) {
+    SetAsideCopy copy = released.get(name);
+    return copy != null && copy.cause() == SetAsideCopy.Cause.DELETED;
+  }
+
+  /** Whether this lane has the copy, or has a reason of its own not to want it. */
+  boolean knows(String name) {
+    return byName.containsKey(name) || released.containsKey(name);
+  }
+
+  /** Answers a {@link Command.CheckCopy}, once what it says is on the disk. */
+  void check(String name, boolean isStaying, Consumer<Answer> answer) {
+    LocalCopy kept = byName.get(name);
+    Answer held =
+        kept != null && isStaying
+            ? kept.atLeast()
+            : knows(name)
+                ? Report.CopyHeld.nothing(kept == null && !hasDeleted(name))
+                : BoardResolver.noSuchBoard(name);
+    afterSync.accept(() -> answer.accept(held));
+  }
+
+  /** Reads a copy through again, and compares it with its board, unless that was done just now. */
+  void reexamine(LocalCopy kept) {
+    if (clock.nanos() - kept.examinedNanos > REEXAMINATION_NANOS) {
+      examine(kept);
+    }
+  }
+
+  /** Adds an action that runs whenever {@link #listLasting} may have changed. */
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  void onChanged() {
+    listeners.forEach(Runnable::run);
   }
 
   boolean has(String name) {
     return find(name) != null;
   }
 
-  private @Nullable Kept find(String name) {
-    Kept known = byName.get(name);
+  private @Nullable LocalCopy find(String name) {
+    LocalCopy known = byName.get(name);
     if (known == null ? KeptCopyName.mayBeOn(name, self) : known.copy.isInPlace()) {
       updateFrozen(KeptCopyName.originalIn(name));
     }
@@ -171,14 +237,14 @@ public final class KeptCopies {
     now.forEach(
         (name, group) -> {
           if (!byName.containsKey(name)) {
-            add(new Kept(name, frozen.describe(group)));
+            add(name, frozen.describe(group));
           }
         });
   }
 
   /** Serves a read, a request for history or a deletion. It answers exactly once. */
   void serve(String name, Request request, Consumer<Answer> answer) {
-    Kept kept = find(name);
+    LocalCopy kept = find(name);
     if (kept == null) {
       // Until its release is on disk, a crash would bring the copy back.
       afterSync.accept(() -> answer.accept(BoardResolver.noSuchBoard(name)));
@@ -201,7 +267,7 @@ public final class KeptCopies {
     return new Report.Accepted(name + " is deleted");
   }
 
-  private void readHistory(Kept kept, Request.History request, Consumer<Answer> answer) {
+  private void readHistory(LocalCopy kept, Request.History request, Consumer<Answer> answer) {
     CopySummary summary = kept.summary;
     if (summary == null) {
       submit(
@@ -214,11 +280,8 @@ public final class KeptCopies {
               readHistory(kept, request, answer);
             }
           });
-    } else if (request.after() < kept.historyAfter(summary)) {
-      answer.accept(
-          new Answer.Invalid(
-              Answer.Invalid.Reason.GONE,
-              "the history of " + kept.name + " begins after seq " + kept.historyAfter(summary)));
+    } else if (summary.jumps().skipGapsAfter(request.after()) < kept.historyAfter(summary)) {
+      answer.accept(HistoryGaps.ofCopy(kept.name, kept.historyAfter(summary)));
     } else if (summary.hasCheckpointedEditsAfter(request.after())) {
       kept.history.read(
           kept.name,
@@ -243,7 +306,7 @@ public final class KeptCopies {
     };
   }
 
-  private void submit(Kept kept, Request request, Consumer<Answer> answer) {
+  private void submit(LocalCopy kept, Request request, Consumer<Answer> answer) {
     LongUnaryOperator renumbering =
         kept.summary == null ? LongUnaryOperator.identity() : kept.summary.renumbering();
     reader.submit(new CopyReader.Job(kept.name, kept.copy, renumbering, request, answer));
@@ -251,15 +314,25 @@ public final class KeptCopies {
 
   private void onSetAside(SetAsideCopy copy) {
     String identity = copy.number() + "/" + copy.group().number() + "/" + copy.wallMillis();
-    add(new Kept(KeptCopyName.of(self, identity, copy.name()), copy));
-    listener.run();
+    // Sectors that recover can bring back a copy of which this lane has since got a duplicate.
+    boolean isNamed = !copy.label().isEmpty() && !byName.containsKey(copy.label());
+    add(isNamed ? copy.label() : KeptCopyName.of(self, identity, copy.name()), copy);
+    onChanged();
   }
 
-  private void add(Kept kept) {
+  private void add(String name, SetAsideCopy copy) {
+    var kept = new LocalCopy(name, copy, histories.of(copy));
+    released.remove(name);
     if (!isOfDirectory(kept.copy)) {
       byName.put(kept.name, kept);
       LOG.info("A superseded replica of {} can be read as {}", kept.copy.name(), kept.name);
     }
+    examine(kept);
+  }
+
+  private void examine(LocalCopy kept) {
+    kept.isUnexamined = true;
+    kept.examinedNanos = clock.nanos();
     unexamined.add(kept);
     if (unexamined.size() == 1) {
       examinationTimer.setAfter(0);
@@ -272,11 +345,11 @@ public final class KeptCopies {
   }
 
   private void examineFirst() {
-    Kept kept = unexamined.getFirst();
+    LocalCopy kept = unexamined.getFirst();
     if (isOfDirectory(kept.copy)) {
       setAside.release(kept.copy, SetAsideCopy.Cause.REDUNDANT, 0);
     }
-    if (byName.containsKey(kept.name) && kept.summary == null) {
+    if (byName.containsKey(kept.name) && kept.isUnexamined) {
       submit(kept, new Request.Barrier(kept.name), unused -> onExamined());
     } else {
       onExamined();
@@ -291,12 +364,17 @@ public final class KeptCopies {
   }
 
   private void onReadThrough(String name, CopySummary summary) {
-    Kept kept = byName.get(name);
-    if (kept != null && kept.summary == null) {
+    LocalCopy kept = byName.get(name);
+    if (kept != null
+        && (kept.isUnexamined || requireNonNull(kept.summary).logBytes() != summary.logBytes())) {
+      kept.isUnexamined = false;
       kept.summary = summary.withoutEdits();
-      listener.run();
+      onChanged();
+      HistoryCoverage.Source own = (request, answer) -> serve(name, request, answer);
+      if (!kept.copy.isDuplicate()) { // An offer makes this server a witness of the edits.
+        offers.begin(kept.copy.group(), summary, own, () -> kept.equals(find(name)));
+      }
       if (!kept.copy.isInPlace()) {
-        HistoryCoverage.Source own = (request, answer) -> serve(name, request, answer);
         redundancy.begin(
             summary,
             new HistoryCoverage(summary, kept.historyAfter(summary), own, clock),
@@ -309,24 +387,28 @@ public final class KeptCopies {
   }
 
   /** Even a deletion only lets the copy expire, since no command destroys a last copy at once. */
-  private void release(Kept kept, SetAsideCopy.Cause cause, int coveringEra) {
+  void release(LocalCopy kept, SetAsideCopy.Cause cause, int coveringEra) {
     if (byName.remove(kept.name, kept)) {
-      setAside.release(kept.copy.named(kept.original()), cause, coveringEra);
-      listener.run();
+      String label =
+          frozen.log().format() >= Formats.DUPLICATED_COPIES ? kept.name : kept.copy.label();
+      noteRelease(setAside.release(kept.copy.named(kept.original(), label), cause, coveringEra));
+      onChanged();
     }
   }
 
-  private Report.KeptCopy describe(Kept kept) {
-    CopySummary summary = kept.summary;
-    return new Report.KeptCopy(
-        kept.name,
-        kept.original(),
-        self,
-        summary == null ? "" : summary.app(),
-        summary == null ? null : summary.seq(),
-        summary == null ? null : kept.historyAfter(summary),
-        kept.copy.bytes(),
-        kept.copy.isInPlace() ? null : kept.copy.wallMillis());
+  private void onDropped(SetAsideCopy copy) {
+    histories.onDropped(copy);
+    SetAsideCopy known = released.get(copy.label());
+    if (known != null && known.number() == copy.number()) {
+      released.remove(copy.label());
+      onChanged();
+    }
+  }
+
+  private void noteRelease(SetAsideCopy copy) {
+    if (!copy.label().isEmpty() && copy.cause() != SetAsideCopy.Cause.REPLACED) {
+      released.put(copy.label(), copy);
+    }
   }
 
   /** Passes on the reader's answer or, if that takes too long, a refusal. */

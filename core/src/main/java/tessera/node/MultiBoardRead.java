@@ -12,7 +12,6 @@ import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
-import tessera.base.CopyRoom;
 import tessera.board.multiboard.StepSender;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
@@ -32,25 +31,8 @@ final class MultiBoardRead {
    */
   private static final long STEP_NANOS = SECONDS.toNanos(1);
 
-  /** While other reads hold this much in copies, only a small read may keep its own. */
-  private static final long MAX_OTHERS_BYTES = 16 << 20;
-
-  private static final long SMALL_READ_BYTES = 64 << 10;
-
   /** How long an answer counts against the heap after it has gone to the gateway. */
   private static final long ENCODING_NANOS = SECONDS.toNanos(1);
-
-  private static final CopyRoom.Purpose COPIES = new CopyRoom.Purpose("cuts", 0);
-
-  /** Counts the copies that all of a lane's reads hold while they wait for their last board. */
-  static final class HeldCopies {
-    private final CopyRoom room;
-    private long bytes;
-
-    HeldCopies(CopyRoom room) {
-      this.room = room;
-    }
-  }
 
   private final EditId id;
   private final StepSender stepSender;
@@ -61,9 +43,8 @@ final class MultiBoardRead {
   private final Map<String, Long> votes = new TreeMap<>();
   private final Map<String, Event.Snapshot> copies = new TreeMap<>();
   private final TimeoutQueue.Deadline deadline;
-  private final HeldCopies held;
-  private final CopyRoom.Claim room;
-  private long ownBytes;
+  private final CutRoom room;
+  private final CutRoom.Share share;
   private boolean hasFailed;
 
   /** Prepares a read, with an id that no other read or edit has. */
@@ -73,15 +54,15 @@ final class MultiBoardRead {
       StepSender stepSender,
       TimeoutQueue deadlines,
       long deadlineNanos,
-      HeldCopies held,
+      CutRoom room,
       Consumer<Answer> answer) {
     this.id = id;
     this.boards = boards;
     this.stepSender = stepSender;
     this.deadlines = deadlines;
     this.deadlineNanos = deadlineNanos;
-    this.held = held;
-    this.room = held.room.claim(COPIES);
+    this.room = room;
+    this.share = room.newShare();
     this.answer = answer;
     this.deadline =
         deadlines.at(
@@ -102,40 +83,47 @@ final class MultiBoardRead {
     } else {
       votes.put(board, voted.timestamp());
       if (votes.size() == boards.size()) {
-        long timestamp = Collections.max(votes.values());
-        votes.forEach(
-            (each, vote) ->
-                send(
-                    new MultiBoardStep.Commit(each, id, vote, timestamp),
-                    copy -> onCopy(each, copy)));
+        askForCopies();
       }
     }
+  }
+
+  private void askForCopies() {
+    Answer refusal = share.expect(boards);
+    if (refusal != null) {
+      fail(refusal);
+      return;
+    }
+    long timestamp = Collections.max(votes.values());
+    votes.forEach(
+        (board, vote) ->
+            send(
+                new MultiBoardStep.Commit(board, id, vote, timestamp),
+                copy -> onCopy(board, copy)));
   }
 
   private void onCopy(String board, Answer given) {
     if (!(given instanceof Answer.Found found)) {
       fail(whyNot(board, given));
-    } else if (!hasFailed) {
+      return;
+    }
+    room.noteSize(board, found.snapshot().stateJson().length);
+    if (!hasFailed) {
       keep(board, found.snapshot());
     }
   }
 
   private void keep(String board, Event.Snapshot copy) {
     copies.put(board, copy);
-    ownBytes += copy.stateJson().length;
-    held.bytes += copy.stateJson().length;
-    if (ownBytes > SMALL_READ_BYTES && held.bytes - ownBytes >= MAX_OTHERS_BYTES) {
-      fail(RoutingRefusals.overloaded("this server is reading too many large boards at once"));
-    } else if (ownBytes > SMALL_READ_BYTES && !room.tryHold(ownBytes)) {
-      fail(
-          RoutingRefusals.overloaded(
-              "this server's heap has no room for these boards at once; ask another server, or read fewer"));
+    Answer refusal = share.add(copy.stateJson().length);
+    if (refusal != null) {
+      fail(refusal);
     } else if (copies.size() == boards.size()) {
       deadline.cancel();
       var cut =
           new Answer.Cut(boards.stream().map(each -> requireNonNull(copies.get(each))).toList());
-      if (ownBytes > SMALL_READ_BYTES) {
-        deadlines.after(ENCODING_NANOS, room::release);
+      if (share.isLarge()) {
+        deadlines.after(ENCODING_NANOS, share::release);
       }
       dropCopies();
       answer.accept(cut);
@@ -144,8 +132,7 @@ final class MultiBoardRead {
 
   private void dropCopies() {
     copies.clear();
-    held.bytes -= ownBytes;
-    ownBytes = 0;
+    share.endTurn();
   }
 
   private void fail(Answer why) {
@@ -153,7 +140,7 @@ final class MultiBoardRead {
       hasFailed = true;
       deadline.cancel();
       dropCopies();
-      room.release();
+      share.release();
       votes.forEach(this::release);
       answer.accept(why);
     }

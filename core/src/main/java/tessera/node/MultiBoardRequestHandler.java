@@ -8,13 +8,14 @@ import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.api.ServerHeap;
 import tessera.base.ActiveFormat;
-import tessera.base.CopyRoom;
 import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.multiboard.StepSender;
+import tessera.directory.BoardEntry;
 import tessera.discovery.BoardResolver;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
@@ -27,7 +28,7 @@ final class MultiBoardRequestHandler {
   private final StepSender stepSender;
   private final AppRegistry apps;
   private final TimeoutQueue deadlines;
-  private final MultiBoardRead.HeldCopies heldCopies;
+  private final CutRoom cutRoom;
   private long reads;
 
   MultiBoardRequestHandler(
@@ -36,10 +37,9 @@ final class MultiBoardRequestHandler {
       ActiveFormat format,
       StepSender stepSender,
       AppRegistry apps,
-      CopyRoom roomForCopies,
+      ServerHeap heap,
       TimeoutQueue deadlines) {
-
-    this.heldCopies = new MultiBoardRead.HeldCopies(roomForCopies);
+    this.cutRoom = new CutRoom(heap);
     this.self = self;
     this.resolver = resolver;
     this.format = format;
@@ -81,7 +81,7 @@ final class MultiBoardRequestHandler {
       resolver.recheck(no.board());
     }
     if (mayHideOutcome(given.answer()) && format.number() >= Formats.OUTCOME_LOOKUP) {
-      new OutcomeLookup(given, reply).begin(edit, deadlineNanos);
+      new OutcomeLookup(given, reply).ask(edit, 0, deadlineNanos);
     } else {
       reply.accept(given);
     }
@@ -94,7 +94,10 @@ final class MultiBoardRequestHandler {
             || invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD);
   }
 
-  /** Asks the decider for an outcome. It has its own timer, as a step may outlast its deadline. */
+  /**
+   * Asks the decider for an outcome or, if that is deleted, the other boards in turn. It has its
+   * own timer, as a step may outlast its deadline.
+   */
   private final class OutcomeLookup {
     private final Reply invalid;
     private final Consumer<Reply> reply;
@@ -105,21 +108,25 @@ final class MultiBoardRequestHandler {
       this.reply = reply;
     }
 
-    void begin(Request.Edit edit, long deadlineNanos) {
-      String decider = edit.parts().get(0).board();
+    void ask(Request.Edit edit, int index, long deadlineNanos) {
+      String board = edit.parts().get(index).board();
       var id = new EditId(edit.subject(), edit.client(), edit.n());
-      Answer silent = RoutingRefusals.noMajority("board " + decider + " did not answer in time");
+      Answer silent = RoutingRefusals.noMajority("board " + board + " did not answer in time");
       var timeout = deadlines.at(deadlineNanos, () -> finish(new Reply(silent, null)));
       resolver.submit(
-          decider,
-          new MultiBoardStep.LookUp(decider, id, edit.fingerprint()),
+          board,
+          new MultiBoardStep.LookUp(board, id, edit.fingerprint()),
           deadlineNanos,
           found -> {
             timeout.cancel();
-            boolean hasNone =
-                found.answer().equals(Answer.Verdict.RELEASE)
-                    || BoardRefusals.saysDeleted(found.answer(), decider);
-            finish(hasNone ? invalid : found);
+            boolean isDeleted = BoardRefusals.saysDeleted(found.answer(), board);
+            if (!isDeleted && !found.answer().equals(Answer.Verdict.RELEASE)) {
+              finish(found);
+            } else if ((isDeleted || index > 0) && index + 1 < edit.parts().size() && !isAnswered) {
+              ask(edit, index + 1, deadlineNanos);
+            } else {
+              finish(invalid);
+            }
           });
     }
 
@@ -134,14 +141,14 @@ final class MultiBoardRequestHandler {
   void read(Request.ReadCut read, long deadlineNanos, Consumer<Answer> answer) {
     // No token has an empty subject, so this id cannot collide with a client's edit.
     var id = new EditId("", Long.toHexString(self.incarnation()), ++reads);
-    new MultiBoardRead(id, read.boards(), stepSender, deadlines, deadlineNanos, heldCopies, answer)
+    new MultiBoardRead(id, read.boards(), stepSender, deadlines, deadlineNanos, cutRoom, answer)
         .begin();
   }
 
   /**
-   * Validates each part, the decider's last. A missing board or a malformed part must be reported
-   * here, while the edit can still be called invalid. Once the boards have been asked, it could
-   * only be aborted.
+   * Validates each part, the decider's last. A missing or read-only board, or a malformed part must
+   * be reported here, while the edit can still be called invalid. Once the boards have been asked,
+   * it could only be aborted.
    */
   private void vet(Request.Edit edit, int index, long deadlineNanos, Consumer<Reply> reply) {
     Request.Part part = edit.parts().get(index);
@@ -154,7 +161,10 @@ final class MultiBoardRequestHandler {
         part.board(),
         deadlineNanos,
         route -> {
-          Answer invalid = apps.validate(resolver.appOf(route), part.opsJson());
+          Answer invalid =
+              BoardEntry.isDisplaced(route.board(), route.group())
+                  ? BoardRefusals.displaced(route.board())
+                  : apps.validate(resolver.appOf(route), part.opsJson());
           if (invalid != null) {
             fail.accept(invalid);
           } else {

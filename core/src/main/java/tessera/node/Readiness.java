@@ -3,11 +3,13 @@ package tessera.node;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.board.HistoryCopier;
+import tessera.control.AuditCopies;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -25,9 +27,9 @@ import tessera.group.replica.ReplicaManager;
  * <p>A server with a new disk must also see the copies made good that the old disk may have held,
  * and the directory's rosters do not show them all. It waits for the boards that are moving to it,
  * which may have admitted it already, and for those that an accepted loss has left with too few
- * copies. Once it has been ready it no longer does, or one board could take a whole fleet out of
- * its load balancer. Any other disk may be old or damaged, so its server waits for such a board if
- * it has held a copy of it.
+ * copies, and for the audit log. Once it has been ready it no longer does, or one board could take
+ * a whole fleet out of its load balancer. Any other disk may be old or damaged, so its server waits
+ * for such a board if it has held a copy of it.
  *
  * <p>After each start, a server also waits for the history that it lacks, and for that of the
  * replicas which others rebuild for its {@link FormerLanes}. A replica that arrives later does not
@@ -46,6 +48,7 @@ final class Readiness implements DirectoryMirror.Listener {
   private final BoardTable boards;
   private final HistoryCopier historyCopier;
   private final FormerLanes formerLanes;
+  private final Supplier<AuditCopies> auditCopies;
   private final Consumer<Runnable> afterSync;
   private final Set<GroupId> lagging = new HashSet<>();
 
@@ -66,6 +69,7 @@ final class Readiness implements DirectoryMirror.Listener {
       BoardTable boards,
       HistoryCopier historyCopier,
       FormerLanes formerLanes,
+      Supplier<AuditCopies> auditCopies,
       Consumer<Runnable> afterSync) {
     this.self = self;
     this.identity = identity;
@@ -75,7 +79,12 @@ final class Readiness implements DirectoryMirror.Listener {
     this.boards = boards;
     this.historyCopier = historyCopier;
     this.formerLanes = formerLanes;
+    this.auditCopies = auditCopies;
     this.afterSync = afterSync;
+    if (self.lane() == 0 && identity.isDiskNew() && identity.cluster() != 0) {
+      // An earlier run may have found that this server was replaced, which no longer shows.
+      formerLanes.onCopyLacking();
+    }
     historyCopier.setListener(this::noteIfFilled);
     mirror.addListener(this);
     boards.addListener(replica -> onReplicaChanged(replica.group().id()));
@@ -145,7 +154,9 @@ final class Readiness implements DirectoryMirror.Listener {
     formerLanes.inquire(this::noteIfFilled);
     if (hasHistory()) {
       hasCopiedHistory = true;
-      if (identity.isDiskNew() && !mirror.directory().isRecovering()) {
+      if (identity.isDiskNew()
+          && !mirror.directory().isRecovering()
+          && auditCopies.get().areRefilled(this::noteIfFilled)) {
         identity.onDiskFilled();
       }
     }

@@ -13,7 +13,8 @@ import tessera.runtime.Clock;
 
 /**
  * Has the failure detector monitor the peers for which answers or events keep waiting. Nothing else
- * may monitor a caller, and the queue of a dead one would keep its room for ever.
+ * may monitor a caller, and the queue of a dead one would keep its room for ever. So would a
+ * message from a peer that never sends the rest of it.
  */
 final class BackloggedPeers {
   private static final long REVIEW_NANOS = SECONDS.toNanos(1);
@@ -46,6 +47,7 @@ final class BackloggedPeers {
       if (isGone) {
         onGone.accept(peer);
       }
+      rpcStreams.forEach(peer, RpcStream::review);
       if (isGone || !rpcStreams.hasBacklog(peer)) {
         backlogged.remove(peer);
         if (monitored.remove(peer)) {

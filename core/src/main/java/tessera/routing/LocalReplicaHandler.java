@@ -6,11 +6,13 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
+import tessera.api.Redo;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.machine.BoardRefusals;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 
@@ -104,7 +106,10 @@ final class LocalReplicaHandler {
 
   private @Nullable Answer refusalBy(Board board, Request request) {
     board.group().onWanted();
-    if (!(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
+    if (board.isUnopened()) {
+      return RoutingRefusals.catchingUp(
+          self + " has the board on its disk, but no memory to open it");
+    } else if (!(request instanceof BackupRequest ? board.isBegun() : board.isCreated())) {
       return noCopy();
     }
     return board.group().isLeaving()
@@ -127,6 +132,8 @@ final class LocalReplicaHandler {
       board.history(history, answer);
     } else if (request instanceof Request.Retention retention) {
       board.retention(retention, answer);
+    } else if (request instanceof Redo redo) {
+      board.redo(redo, answer);
     } else if (request instanceof Request.Barrier) {
       barrier(board, answer);
     } else if (request instanceof BackupRequest archival) {
@@ -199,6 +206,8 @@ final class LocalReplicaHandler {
       return history.board().equals(name);
     } else if (request instanceof Request.Retention retention) {
       return retention.board().equals(name);
+    } else if (request instanceof Redo redo) {
+      return redo.board().equals(name);
     } else if (request instanceof Request.Barrier barrier) {
       return barrier.board().equals(name);
     }
@@ -217,10 +226,7 @@ final class LocalReplicaHandler {
     } else if (request instanceof BackupRequest.Export export) {
       serveDisplaced(board, name, export.asRead(), read -> answer.accept(export.answerFrom(read)));
     } else {
-      answer.accept(
-          new Answer.Invalid(
-              Answer.Invalid.Reason.NOT_POSSIBLE,
-              "board " + name + " can only be read or deleted; copy its state to a new board"));
+      answer.accept(BoardRefusals.displaced(name));
     }
   }
 

@@ -29,6 +29,7 @@ final class OutstandingCalls {
     private final RpcStream.QueuedMessage queued;
     private final Consumer<Reply> reply;
     private boolean isMonitoring;
+    private boolean isForCut;
 
     private Call(
         ServerId peer, long number, RpcStream.QueuedMessage queued, Consumer<Reply> reply) {
@@ -95,6 +96,7 @@ final class OutstandingCalls {
       return null;
     }
     var call = new Call(peer, number, queued, reply);
+    call.isForCut = request instanceof MultiBoardStep.Commit commit && commit.asksForCopy();
     openTo(peer).put(number, call);
     forwarded.increment();
     return call;
@@ -112,6 +114,12 @@ final class OutstandingCalls {
     }
     long stampAgeNanos = peerNanos.getAsLong() - liveness.latestStampNanos(peer);
     return NANOSECONDS.toMillis(stampAgeNanos) + NANOSECONDS.toMillis(Math.max(0, leftNanos)) + 1;
+  }
+
+  /** Returns whether a read of several boards awaits the answer to this call. */
+  boolean isForCut(ServerId peer, long number) {
+    Call call = openTo(peer).get(number);
+    return call != null && call.isForCut;
   }
 
   void onResponse(ServerId peer, RpcMessage.Response response) {

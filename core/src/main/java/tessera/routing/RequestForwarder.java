@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.HistoryGaps;
 import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -345,11 +346,13 @@ final class RequestForwarder {
         if (invalid.isGoneHere()) {
           // Another member may still have the history, since each keeps what its disk allows.
           goneAnswers++;
-          failure = answer;
+          failure = HistoryGaps.shorterOf(answer, failure);
           run();
         } else {
           fail(answer);
         }
+      } else if (failure != null && asksForCopy() && answer instanceof Answer.Reached) {
+        fail(failure); // The fence has passed, and the copy that was made at it was refused.
       } else if (from.equals(self)) {
         Group group = localGroup();
         finish(answer, group == null ? null : spreader.hintFor(request, group));
@@ -364,7 +367,7 @@ final class RequestForwarder {
       // A member that a full disk has left behind reports no majority. Another names the cause.
       if (failure == null
           || (refused.reason() == Answer.Refused.Reason.OVERLOADED
-              && monitoredServers.hasFullDisk(from))) {
+              && (monitoredServers.hasFullDisk(from) || asksForCopy()))) {
         failure = refused;
       }
       if (refused.reason() == Answer.Refused.Reason.OUT_OF_ORDER) {
@@ -385,6 +388,10 @@ final class RequestForwarder {
             route.roster().server((route.roster().rankOf(from) + 1) % route.roster().size()));
         fail(failure);
       }
+    }
+
+    private boolean asksForCopy() {
+      return request instanceof MultiBoardStep.Commit commit && commit.asksForCopy();
     }
 
     /** Edits and reads come in bulk. The fleet's other requests may try every member. */

@@ -80,6 +80,7 @@ public final class Router {
             self, reportsDelays, localFeeds, remoteFeeds, monitoredServers, deadlines, metrics);
     links.register(Links.Protocol.ROUTING, new Dispatcher());
     liveness.addListener(this::onVerdict);
+    rpcStreams.setCallsForCuts(calls::isForCut);
     rpcStreams.setBacklogListener(
         new BackloggedPeers(rpcStreams, liveness, this::onVerdict, clock)::onBacklog);
     boards.addListener(localFeeds::onBoardChanged);

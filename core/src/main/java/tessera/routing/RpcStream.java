@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.base.CopyRoom;
 import tessera.base.Counter;
@@ -29,6 +30,9 @@ final class RpcStream implements Links.Source {
 
   /** Edits, their events and pages of history are smaller, and are never cut short. */
   private static final int LARGE_BYTES = 2 << 20;
+
+  /** A message that has had no frame for so many {@linkplain #review reviews} loses its room. */
+  static final int MAX_SILENT_REVIEWS = 15;
 
   private static final int FIRST = 1;
   private static final int LAST = 2;
@@ -82,12 +86,18 @@ final class RpcStream implements Links.Source {
   /** The frames of the message that is arriving, or only its first if it is cut short. */
   private final List<byte[]> arriving = new ArrayList<>(0);
 
-  private final CopyRoom.Claim arrivalRoom;
+  private final Function<Decoder, CopyRoom.Claim> claimForArrival;
+  private CopyRoom.@Nullable Claim arrivalRoom;
+  private int silentReviews;
   private int arrivedBytes;
   private boolean isCutShort;
 
-  RpcStream(Links links, ServerId peer, int stream, CopyRoom.Claim arrivalRoom) {
-    this.arrivalRoom = arrivalRoom;
+  /**
+   * @param claimForArrival gives the claim for a large message that begins with these bytes
+   */
+  RpcStream(
+      Links links, ServerId peer, int stream, Function<Decoder, CopyRoom.Claim> claimForArrival) {
+    this.claimForArrival = claimForArrival;
     this.isUrgent = stream == RpcStreams.CALLS;
     this.channel = links.channel(peer, Links.Protocol.ROUTING, stream, this);
   }
@@ -194,14 +204,35 @@ final class RpcStream implements Links.Source {
       throw new MalformedException("a frame of no message, or of too long a one");
     }
     arrivedBytes += frame.length - 1;
+    silentReviews = 0;
     if (!isCutShort) {
       arriving.add(frame);
-      // Joining the frames, and then decoding them, takes as much again.
-      if (mayCutShort() && !arrivalRoom.tryHold(2L * arrivedBytes)) {
+      // Joining the frames, and then decoding them, takes as much again. A lane joins one message
+      // at a time, so the others that are arriving count only once.
+      if (mayCutShort() && !tryHoldArrival(last ? 2L * arrivedBytes : arrivedBytes)) {
         cutShort();
       }
     }
     return last ? takeArriving() : null;
+  }
+
+  private boolean tryHoldArrival(long bytes) {
+    if (arrivalRoom == null) {
+      byte[] first = arriving.get(0);
+      arrivalRoom = claimForArrival.apply(new Decoder(first, 1, first.length - 1));
+    }
+    return arrivalRoom.tryHold(bytes);
+  }
+
+  boolean holdsRoomForArrival() {
+    return arrivalRoom != null;
+  }
+
+  /** Is called periodically. A sender may drop the rest of a message without a word. */
+  void review() {
+    if (holdsRoomForArrival() && ++silentReviews > MAX_SILENT_REVIEWS) {
+      cutShort();
+    }
   }
 
   /** Returns whether {@link #onFrame} gave only the start of its last message, for lack of room. */
@@ -216,7 +247,14 @@ final class RpcStream implements Links.Source {
   private void cutShort() {
     isCutShort = true;
     arriving.subList(1, arriving.size()).clear();
-    arrivalRoom.release();
+    releaseArrival();
+  }
+
+  private void releaseArrival() {
+    if (arrivalRoom != null) {
+      arrivalRoom.release();
+      arrivalRoom = null;
+    }
   }
 
   private Decoder takeArriving() {
@@ -230,7 +268,7 @@ final class RpcStream implements Links.Source {
     if (!arriving.isEmpty()) {
       arriving.clear();
       arrivedBytes = 0;
-      arrivalRoom.release();
+      releaseArrival();
     }
   }
 }

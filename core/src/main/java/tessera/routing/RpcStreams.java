@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -56,9 +57,10 @@ final class RpcStreams {
   /** A larger snapshot needs room among the copies of the whole server. */
   private static final int SMALL_BYTES = 64 << 10;
 
-  private static final CopyRoom.Purpose OUTGOING = new CopyRoom.Purpose("outgoing states", 1);
-  private static final CopyRoom.Purpose INCOMING = new CopyRoom.Purpose("incoming states", 1);
+  private static final CopyRoom.Purpose OUTGOING = CopyRoom.Purpose.rationed("outgoing states");
+  private static final CopyRoom.Purpose INCOMING = CopyRoom.Purpose.rationed("incoming states");
   private static final CopyRoom.Purpose CUTS = new CopyRoom.Purpose("outgoing cuts", 0);
+  private static final CopyRoom.Purpose INCOMING_CUTS = new CopyRoom.Purpose("incoming cuts", 1);
 
   /** Feeds are numbered from 1, so every build ignores a message about this one. */
   private static final long NO_FEED = 0;
@@ -71,6 +73,7 @@ final class RpcStreams {
   private final Counter outsizeBytes;
   private final Map<ServerId, @Nullable RpcStream[]> byPeer = new HashMap<>();
   private Consumer<ServerId> backlogListener = peer -> {};
+  private BiPredicate<ServerId, Long> isCallForCut = (peer, call) -> false;
 
   RpcStreams(Links links, ServerHeap heap, Metrics metrics) {
     this.copyRoom = heap.copyRoom();
@@ -230,8 +233,8 @@ final class RpcStreams {
     RpcMessage.Kind kind = start.choice(RpcMessage.Kind.values());
     long number = start.number();
     if (kind == RpcMessage.Kind.TELL) {
-      return new RpcMessage.Response(
-          number, new Reply(RoutingRefusals.overloaded("too many reads are under way"), null));
+      Answer refusal = RoutingRefusals.overloaded("this server's heap has no room for the answer");
+      return new RpcMessage.Response(number, new Reply(refusal, null));
     } else if (kind != RpcMessage.Kind.PUBLISH) {
       throw new MalformedException("too long a message of kind " + kind);
     }
@@ -239,17 +242,34 @@ final class RpcStreams {
     return new RpcMessage.Closed(number);
   }
 
+  private CopyRoom.Claim claimForArrival(ServerId peer, Decoder start) {
+    backlogListener.accept(peer);
+    boolean isForCut =
+        start.choice(RpcMessage.Kind.values()) == RpcMessage.Kind.TELL
+            && isCallForCut.test(peer, start.number());
+    return copyRoom.claim(isForCut ? INCOMING_CUTS : INCOMING);
+  }
+
+  /** Sets what tells whether a call to a peer is for a read of several boards. */
+  void setCallsForCuts(BiPredicate<ServerId, Long> test) {
+    isCallForCut = test;
+  }
+
   /** Sets who is told when a peer may be about to have {@linkplain #hasBacklog a backlog}. */
   void setBacklogListener(Consumer<ServerId> listener) {
     backlogListener = listener;
   }
 
-  /** Returns whether a stream of answers or events to the peer has more than its share queued. */
+  /**
+   * Returns whether a stream of answers or events to the peer has more than its share queued, or a
+   * large message from it is arriving.
+   */
   boolean hasBacklog(ServerId peer) {
     @Nullable RpcStream[] streams = byPeer.get(peer);
     return streams != null
         && Arrays.stream(streams, BULK, streams.length)
-            .anyMatch(rpcStream -> rpcStream != null && rpcStream.queuedBytes() > SHARE_BYTES);
+            .anyMatch(
+                it -> it != null && (it.queuedBytes() > SHARE_BYTES || it.holdsRoomForArrival()));
   }
 
   /**
@@ -286,7 +306,7 @@ final class RpcStreams {
         byPeer.computeIfAbsent(peer, unused -> new RpcStream[FIRST_FEED + FEED_STREAMS]);
     RpcStream rpcStream = streams[stream];
     if (rpcStream == null) {
-      rpcStream = new RpcStream(links, peer, stream, copyRoom.claim(INCOMING));
+      rpcStream = new RpcStream(links, peer, stream, start -> claimForArrival(peer, start));
       streams[stream] = rpcStream;
     }
     return rpcStream;

@@ -181,6 +181,7 @@ final class WatchSubscriptions {
     private final Function<Route, @Nullable Route> latest;
     private final WatchCursor cursor;
     private final WatchLag lag;
+    private final WatchLead lead;
 
     private final Set<Watcher> watchers = new LinkedHashSet<>(2);
 
@@ -215,6 +216,7 @@ final class WatchSubscriptions {
       this.latest = latest;
       this.cursor = new WatchCursor(after);
       this.lag = new WatchLag(cursor, deadlines);
+      this.lead = new WatchLead(cursor, () -> searchAfter(RESUME_PAUSE_NANOS));
     }
 
     /**
@@ -253,7 +255,7 @@ final class WatchSubscriptions {
       }
       ServerId peer = candidates.next();
       if (peer != null) {
-        feed = remoteFeeds.open(peer, route.group(), cursor.after(), this);
+        feed = remoteFeeds.open(peer, route.group(), lead.startOfFeed(), this);
         pace();
         if (cursor.awaitsFirstSnapshot() && !cursor.isStalled()) {
           loading.put(route.group(), this);
@@ -277,7 +279,7 @@ final class WatchSubscriptions {
       if (!acceptsStalledFeed && localFeeds.isStalled(route.group())) {
         return false;
       }
-      feed = localFeeds.open(route.group(), cursor.after(), this);
+      feed = localFeeds.open(route.group(), lead.startOfFeed(), this);
       boolean opened = feed != null;
       if (ended) {
         dropFeed(); // The watcher cancelled when it was answered.
@@ -359,9 +361,12 @@ final class WatchSubscriptions {
 
     @Override
     public void onEvent(Event event) {
+      if (!lead.admits(event)) {
+        return;
+      }
       if (event instanceof Event.Stalled) {
         // A live feed is closed when its replica stalls, so the cause lies elsewhere.
-        isStalledEverywhere |= feedOpened && feedOpenedLive;
+        isStalledEverywhere |= (feedOpened && feedOpenedLive) || Event.Stalled.isAhead(event);
         // Only that member may be partitioned, so the others are tried until one is live.
         searchAfter(SEARCH_PAUSE_NANOS);
       } else if (event instanceof Event.Live) {

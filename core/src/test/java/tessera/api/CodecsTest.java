@@ -109,6 +109,11 @@ class CodecsTest {
             new Request.HistoryCopy(2, new Request.History("north", 4, 100)),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
+            new Redo.Query("north"),
+            new Redo.LeaveHalves("north"),
+            new Redo.Half("north", ID),
+            new Redo.Offer("north", 9, List.of(EDIT), 4, new Redo.Witness(SERVERS.get(0), 3, 2)),
+            new Redo.Move("north", ID, List.of(new Request.Part("north", JSON))),
             new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, 7),
             new BackupRequest.ListBoards("north"),
             new BackupRequest.ListBoards("north", false, true),
@@ -129,6 +134,12 @@ class CodecsTest {
             new Command.Status(),
             new Command.ListBoards(),
             new Command.ListCopies(),
+            new Command.CheckCopy("recovered-7.north"),
+            new Command.OfferCopy("recovered-7.north", "s1/7/1", "north", 5, 70, false, true),
+            new Command.CopyPiece(
+                "recovered-7.north", "s1/7/1", 2, Command.CopyPiece.Kind.HISTORY, JSON),
+            new Command.DenyCopy("recovered-7.north", SOME),
+            new Command.PlanCopies(S1, List.of("recovered-7.north")),
             new Command.LocateCopy("recovered-7.north"),
             new Command.Describe("north"),
             new Command.Drain(S1),
@@ -178,6 +189,11 @@ class CodecsTest {
             new MultiBoardStep.Revoke("south", ID, 4, Eras.FIRST.with("north", 2)),
             new MultiBoardStep.Verify("south", ID, -3, 7),
             new MultiBoardStep.LookUp("south", ID, -3),
+            new MultiBoardStep.HandOver(
+                "south",
+                List.of(
+                    new MultiBoardStep.HandOver.Move(
+                        ID, 9, -3, new Answer.Confirmed(Map.of("north", 4L, "south", 2L))))),
             new MultiBoardStep.Commit("south", 5, 8),
             new MultiBoardStep.Release("south", 5),
             new MultiBoardStep.Commit("south", new EditId("ines", "tab", 3), 5, 8),
@@ -203,6 +219,9 @@ class CodecsTest {
             new Answer.Lacking(40, true),
             new Answer.Created(true),
             new Answer.Watching(),
+            new Answer.RedoPoint(9, 4, EDIT.hash(), null),
+            new Answer.RedoPoint(
+                9, 4, null, new Answer.RedoPoint.Move(ID, new Request.Part("north", JSON))),
             new Answer.Marked(
                 7,
                 HASH,
@@ -239,6 +258,10 @@ class CodecsTest {
             new Report.Rescue(true, List.of("north"), "beware"),
             new Report.Boards(List.of(ENTRY, COPY.asEntry())),
             new Report.Copies(List.of(COPY)),
+            new Report.CopyHeld(false, 70, 3),
+            new Report.CopyPlan(
+                List.of(
+                    new Report.CopyPlan.Order("recovered-7.north", true, 1, List.of(), List.of()))),
             new Report.Board(
                 ENTRY,
                 2,

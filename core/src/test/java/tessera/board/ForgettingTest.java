@@ -128,7 +128,7 @@ class ForgettingTest {
 
   @Test
   void aNewEditIsNotCalledExpiredAtATimeWhoseClientsHaveLostTheirNames() {
-    Request.Edit old = runAheadForWeeksAndReturnToThatTime();
+    Request.Edit old = loseTheNamesOfThePresentTime();
     long tally = replica.tally();
     Request.Edit edit = replica.edit("new", 1, 0, "1");
 
@@ -143,7 +143,7 @@ class ForgettingTest {
 
   @Test
   void suchRefusalsHaveNoEffectAndEndOnceRealTimeHasPassedTheNamelessClients() {
-    runAheadForWeeksAndReturnToThatTime();
+    loseTheNamesOfThePresentTime();
     long tally = replica.tally();
 
     int hours = 0;
@@ -189,23 +189,37 @@ class ForgettingTest {
 
   @Test
   void aServerThatHearsNoOtherClockDoesNotCallANewEditExpiredEither() {
-    runAheadForWeeksAndReturnToThatTime();
+    loseTheNamesOfThePresentTime();
     replica.clocks.skewMillis.keySet().retainAll(List.of(ScriptedReplica.A));
 
     assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Refused.class);
   }
 
   @Test
+  void aNewEditIsAppliedWeeksAfterTheClocksWereCorrected() {
+    Request.Edit old = runAheadForWeeksAndReturnToThatTime();
+
+    assertThat(replica.ask(replica.edit("new", 1, 0, "1"))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(brief(replica.ask(old))).isEqualTo("expired");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a board that has forgotten its clients' names cannot tell a new edit from theirs",
       withExceptions = BrokenPromise.class)
-  void aNewEditIsAppliedWeeksAfterTheClocksWereCorrected() {
-    runAheadForWeeksAndReturnToThatTime();
+  void itIsAppliedEvenIfAMemberHadLittleMemory() {
+    loseTheNamesOfThePresentTime();
 
     Answer answer = replica.ask(replica.edit("new", 1, 0, "1"));
 
     BrokenPromise.require(
         answer instanceof Answer.Confirmed, "a connected majority takes edits", answer);
+  }
+
+  private Request.Edit loseTheNamesOfThePresentTime() {
+    var small = ScriptedReplica.ofBallast(6 << 20);
+    replica.clocks.headrooms.put(ScriptedReplica.C, small.clocks.announcedHeadroom);
+    return runAheadForWeeksAndReturnToThatTime();
   }
 
   /** Returns the first edit that was made meanwhile. */

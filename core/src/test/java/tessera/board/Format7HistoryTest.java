@@ -115,6 +115,21 @@ class Format7HistoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an edit that may become readable holds the old log, and so its replica",
+      withExceptions = AssertionError.class)
+  void anEditThatStaysUnreadableDoesNotHoldUpItsReplica() {
+    logInFormat7();
+    replica.restart();
+    replica.redeliverAfter(0);
+    replica.areMessagesUnreadable = true;
+
+    runFor(7_200);
+
+    assertThat(replica.board.needsLoggedMessages()).isFalse();
+  }
+
+  @Test
   void anImportReadsAgainWhatItCouldNotRead() {
     assertImportOutlastsReadErrors(60);
   }

@@ -250,6 +250,39 @@ class HistoryTest {
     assertThat(copier.isBusy()).isFalse();
   }
 
+  @Test
+  void aCopyDoesNotWaitForADeadMemberToGiveEditsThatHaveExpired() {
+    replica.applyEdits(3, "1");
+    replica.board.editHistory().expireThrough(3);
+    var wiped = ScriptedReplica.created();
+    var answers = new ArrayList<Runnable>();
+    Answer ofLive = replica.board.editHistory().lackAfter(0);
+    Answer ofDead = new Answer.Edits(List.of()); // Like a timeout, this says nothing.
+    var copier =
+        new HistoryCopier(
+            ScriptedReplica.A,
+            wiped.boards,
+            (peer, group, request, deadlineNanos, answer) ->
+                answers.add(() -> answer.accept(peer.equals(ScriptedReplica.B) ? ofLive : ofDead)),
+            peer -> false,
+            wiped.clock,
+            new Metrics());
+    wiped.installSnapshotOf(replica);
+    wiped.installView();
+    assertThat(copier.isBusy()).isTrue();
+
+    for (int seconds = 0; seconds < 60; seconds++) {
+      wiped.pass(Duration.ofSeconds(1));
+      wiped.settle();
+      while (!answers.isEmpty()) {
+        answers.remove(0).run();
+      }
+    }
+
+    assertThat(copier.isBusy()).isFalse();
+    assertThat(wiped.board.editHistory().lackAfter(0)).isEqualTo(ofLive);
+  }
+
   private void writePack() {
     replica.pass(Duration.ofMinutes(1));
     replica.settle();

@@ -257,6 +257,11 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public boolean repeatBase() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void copyFrom(Ledger source) {
     throw new UnsupportedOperationException();
   }

@@ -43,6 +43,22 @@ class ReaderBudgetTest {
   }
 
   @Test
+  void watchersGetSmallPagesWhileTheClientsHaveMuchToRead() {
+    replica.applyEdits(200, "1");
+    replica.boards.heap().countClients(() -> HEAP / 8);
+    var seen = replica.watch(OptionalLong.of(0));
+    replica.clock.runDueTimers();
+
+    while (!replica.diskReads.isEmpty()) {
+      int before = seen.size();
+      replica.diskReads.remove().run();
+      assertThat(seen.size() - before).isLessThan(100);
+    }
+
+    assertThat(seen).hasSize(200).endsWith("edit 200");
+  }
+
+  @Test
   void aFloodOnOneBoardDelaysAnotherByOnePage() {
     ScriptedReplica south = neighbour("0");
     south.applyEdits(1, "1");

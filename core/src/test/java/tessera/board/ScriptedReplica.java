@@ -58,6 +58,7 @@ final class ScriptedReplica implements Group {
   private final SplittableRandom random = new SplittableRandom(1);
   final ArrayDeque<Sent> undelivered = new ArrayDeque<>();
   final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+  final ActiveFormat format = new ActiveFormat(Build.named(""), why -> {});
   boolean areMessagesUnreadable;
   Metrics metrics;
   BoardTable boards;
@@ -139,7 +140,7 @@ final class ScriptedReplica implements Group {
         new BoardTable(
             A,
             apps,
-            new ActiveFormat(Build.named(""), why -> {}),
+            format,
             notes,
             new Archive(
                 folder,

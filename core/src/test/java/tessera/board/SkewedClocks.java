@@ -54,6 +54,11 @@ final class SkewedClocks implements Liveness {
   }
 
   @Override
+  public boolean isStopping(ServerId server) {
+    return false;
+  }
+
+  @Override
   public boolean isSwamped() {
     return false;
   }

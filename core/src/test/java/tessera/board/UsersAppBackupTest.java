@@ -3,11 +3,13 @@ package tessera.board;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.board.SlipApp.NOT_RESTORED;
+import static tessera.board.SlipApp.NOT_WRITTEN;
+import static tessera.board.SlipApp.RESTORED_WRONGLY;
 
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,9 +22,6 @@ import tessera.api.DedupWatermarks;
 import tessera.api.Event;
 import tessera.api.RestoreImage;
 import tessera.app.App;
-import tessera.app.BadInputException;
-import tessera.app.HoldAttempt;
-import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.backup.ArchiveRecords;
@@ -35,10 +34,6 @@ import tessera.guard.GuardedApp;
  * Tests backups of a user's app that cannot write or restore some of the states that it reaches.
  */
 final class UsersAppBackupTest {
-  private static final long NOT_RESTORED = -1;
-  private static final long NOT_WRITTEN = -2;
-  private static final long RESTORED_WRONGLY = -3;
-
   private final SlipApp app = new SlipApp();
   private final App guarded = new GuardedApp(app, "1");
   private final ScriptedReplica replica = ScriptedReplica.ofUsersApp(app, 1L << 30);
@@ -142,62 +137,5 @@ final class UsersAppBackupTest {
 
   private BackupArchive archiveOf(BackupManifest.Entry... boards) {
     return new BackupArchive(new BackupManifest(List.of(boards)), records::get, List.of(guarded));
-  }
-
-  /** Its state is the number in the last edit. */
-  private static final class SlipApp implements App {
-    boolean restoresNothing;
-
-    @Override
-    public String name() {
-      return "slip";
-    }
-
-    @Override
-    public void validate(byte[] opsJson) {}
-
-    @Override
-    public State create(byte[] initJson) {
-      return restore(initJson);
-    }
-
-    @Override
-    public State restore(byte[] stateJson) {
-      long first = numberIn(stateJson);
-      if (first == NOT_RESTORED || restoresNothing) {
-        throw new BadInputException("that is no count");
-      }
-      return new State() {
-        private long value = Math.abs(first);
-
-        @Override
-        public Optional<Rejection> apply(byte[] opsJson, long seq) {
-          value = numberIn(opsJson);
-          return Optional.empty();
-        }
-
-        @Override
-        public HoldAttempt hold(byte[] opsJson) {
-          return new Rejection("alone", "this app takes no moves");
-        }
-
-        @Override
-        public StateHash hash() {
-          return new StateHash(0, value);
-        }
-
-        @Override
-        public byte[] toJson() {
-          if (value == NOT_WRITTEN) {
-            throw new IllegalStateException("that is no count");
-          }
-          return Long.toString(value).getBytes(UTF_8);
-        }
-      };
-    }
-
-    private static long numberIn(byte[] json) {
-      return Long.parseLong(new String(json, UTF_8).trim());
-    }
   }
 }

@@ -28,6 +28,7 @@ import tessera.board.machine.BoardRefusals;
 import tessera.group.api.Group;
 import tessera.guard.GuardedApp;
 import tessera.guard.GuardedState;
+import tessera.testing.BrokenPromise;
 
 /** Tests boards of a user's app, whose growth only an edit itself can show, on a full heap. */
 class UsersAppMemoryTest {
@@ -350,6 +351,24 @@ class UsersAppMemoryTest {
         .isEqualTo(state.memoryBytes());
     state.apply("0".getBytes(UTF_8), 2);
     assertThat(state.memoryBytes()).isBetween(4 * 700_000L, 5 * 700_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a parser's need is estimated from the size of the JSON alone",
+      withExceptions = BrokenPromise.class)
+  void theRoomForATrialCoversWhatTheAppsParserHasNeeded() {
+    int bytesPerParsedByte = 100;
+    var guarded = new GuardedApp(app, "1", () -> bytesPerParsedByte * app.savedAndRestoredBytes);
+    byte[] json = ("0" + " ".repeat(100_000)).getBytes(UTF_8);
+
+    var state = (GuardedState) guarded.fromBackup(json);
+
+    long room = state.memoryBytes() + state.rebaseBytes();
+    BrokenPromise.require(
+        room >= (long) bytesPerParsedByte * json.length,
+        "a board at its limit fits the heap",
+        room);
   }
 
   /** Makes a base of 100,000 bytes, and then adds so much with one small edit. */

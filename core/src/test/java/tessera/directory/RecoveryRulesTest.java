@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.app.Rejection;
 import tessera.base.Address;
 import tessera.base.ClusterId;
@@ -15,6 +16,7 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
+import tessera.testing.BrokenPromise;
 
 class RecoveryRulesTest {
   private static final List<ServerId> SERVERS =
@@ -155,6 +157,19 @@ class RecoveryRulesTest {
 
     assertThat(apply(new DirectoryChange.CreateBoard("north", SETTINGS, "{}", List.of())))
         .isEqualTo("FULL");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only its name marks a board as displaced",
+      withExceptions = BrokenPromise.class)
+  void aBoardThatAnEarlierReleaseFoundedUnderARecoveredNameIsNotDisplaced() {
+    String name = "recovered-" + FORGOTTEN.number() + ".north";
+
+    var board =
+        new BoardEntry(name, SETTINGS, FORGOTTEN, new Roster(SERVERS), 3, List.of(), null, false);
+
+    BrokenPromise.require(!board.isDisplaced(), "an upgraded board takes edits", name);
   }
 
   private void loseEdits(int era) {

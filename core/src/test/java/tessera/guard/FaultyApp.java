@@ -17,6 +17,13 @@ import tessera.app.VersionedState;
  * names, after changing its state.
  */
 final class FaultyApp implements App {
+  // In these two states no hold is granted.
+  static final String HOLDS_THROW = "holds throw";
+  static final String HOLDS_ARE_REJECTED = "holds are rejected";
+
+  /** A held part with this word brings back the word that the state had at the grant. */
+  static final String AS_AT_THE_GRANT = "as at the grant";
+
   int restores;
   int writes;
   boolean isAmnesiac;
@@ -84,17 +91,21 @@ final class FaultyApp implements App {
 
     @Override
     public HoldAttempt hold(byte[] opsJson) {
+      if (word.equals(HOLDS_ARE_REJECTED)) {
+        return new Rejection("closed", "it takes no parts now");
+      }
       String before = word;
       String next = wordIn(opsJson);
       holds++;
       word = next;
       failIf("hold", next);
+      failIf(HOLDS_THROW, before);
       word = before;
       return new Hold() {
         @Override
         public void apply(long seq) {
           holds--;
-          word = next;
+          word = next.equals(AS_AT_THE_GRANT) ? before : next;
           failIf("ever", failIf("commit", next));
         }
 

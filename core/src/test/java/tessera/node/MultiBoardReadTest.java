@@ -8,7 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Event;
@@ -26,7 +29,8 @@ final class MultiBoardReadTest {
 
   private final Clock clock = new Clock();
   private final TimeoutQueue deadlines = new TimeoutQueue(clock);
-  private MultiBoardRead.HeldCopies held = withRoom(1 << 30);
+  private CutRoom held = withRoom(1 << 30);
+  private int reads;
 
   @Test
   void whileOneReadHoldsALargeCopyOnlySmallReadsGoOn() {
@@ -62,18 +66,42 @@ final class MultiBoardReadTest {
     new Read().copy("north", LARGE).copy("south", LARGE).assertDone();
   }
 
-  private static MultiBoardRead.HeldCopies withRoom(long bytes) {
-    return new MultiBoardRead.HeldCopies(new ServerHeap(2 * bytes).copyRoom());
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void readsOfBoardsThatWereLargeTakeTurnsOverAllLanesBeforeAnyCopyIsMade(int laneCount) {
+    var heap = new ServerHeap(1 << 30, laneCount, new HashMap<>());
+    List<CutRoom> lanes = Stream.generate(() -> new CutRoom(heap)).limit(laneCount).toList();
+    lanes.forEach(lane -> lane.noteSize("north", LARGE.length));
+    CutRoom.Share first = lanes.get(0).newShare();
+    CutRoom.Share second = lanes.get(laneCount - 1).newShare();
+
+    assertThat(first.expect(List.of("north", "south"))).isNull();
+    assertThat(second.expect(List.of("north", "south"))).isInstanceOf(Answer.Refused.class);
+    assertThat(second.expect(List.of("south", "west"))).isNull();
+    first.endTurn();
+    assertThat(second.expect(List.of("north", "south"))).isNull();
   }
 
+  private static CutRoom withRoom(long bytes) {
+    return new CutRoom(new ServerHeap(2 * bytes));
+  }
+
+  /** Reads two boards that no earlier read has named, so that their sizes are not known. */
   private final class Read {
+    private final int number = ++reads;
     final List<Answer> answers = new ArrayList<>();
     private final Map<String, Consumer<Answer>> commits = new HashMap<>();
 
     Read() {
       var id = new EditId("", "reader", 1);
       new MultiBoardRead(
-              id, List.of("north", "south"), this::send, deadlines, 1_000, held, answers::add)
+              id,
+              List.of("north" + number, "south" + number),
+              this::send,
+              deadlines,
+              1_000,
+              held,
+              answers::add)
           .begin();
     }
 
@@ -92,7 +120,7 @@ final class MultiBoardReadTest {
     }
 
     Read answer(String board, Answer answer) {
-      requireNonNull(commits.get(board)).accept(answer);
+      requireNonNull(commits.get(board + number)).accept(answer);
       return this;
     }
 

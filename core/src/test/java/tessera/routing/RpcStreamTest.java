@@ -19,9 +19,9 @@ class RpcStreamTest {
 
   private final Counter queued = new Counter();
   private final RpcStream sender =
-      new RpcStream(new NoLinks(), PEER.server(), 0, CopyRoom.Claim.UNCOUNTED);
+      new RpcStream(new NoLinks(), PEER.server(), 0, start -> CopyRoom.Claim.UNCOUNTED);
   private final RpcStream receiver =
-      new RpcStream(new NoLinks(), PEER.server(), 0, CopyRoom.Claim.UNCOUNTED);
+      new RpcStream(new NoLinks(), PEER.server(), 0, start -> CopyRoom.Claim.UNCOUNTED);
 
   @Test
   void aMessageLargerThanALinkCarriesArrivesWhole() {

@@ -67,7 +67,8 @@ class RpcStreamsTest {
     var snapshot = new Event.Snapshot("north", 1, StateHash.ZERO, 1, new byte[3 << 20], List.of());
     var out = new Encoder();
     RpcMessage.write(new RpcMessage.Response(7, new Reply(new Answer.Found(snapshot), null)), out);
-    var sender = new RpcStream(server.links, new ServerId("z"), 1, CopyRoom.Claim.UNCOUNTED);
+    var sender =
+        new RpcStream(server.links, new ServerId("z"), 1, start -> CopyRoom.Claim.UNCOUNTED);
     sender.send(out.toBytes(), true, new Counter());
 
     var answers = new ArrayList<Answer>();
@@ -94,10 +95,31 @@ class RpcStreamsTest {
     CopyRoom.Claim cut = heap.copyRoom().claim(new CopyRoom.Purpose("cuts", 0));
     offer("b", RpcStreams.BULK, 4 << 20);
     carry(receiver, (3 << 20) / RpcStream.FRAME_BYTES);
-    assertThat(cut.tryHold(1 << 20)).isFalse();
+    assertThat(cut.tryHold(2 << 20)).isFalse();
 
     rpcStreams.shed(new ServerId("b"));
     carry(receiver, Integer.MAX_VALUE);
+
+    assertThat(cut.tryHold(2 << 20)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aMessageLosesItsRoomOnlyIfNoMoreOfItArrives(int laneCount) {
+    var heap = new ServerHeap(6 << 20, laneCount, new HashMap<>());
+    RpcStreams receiver = laneOf(heap);
+    CopyRoom.Claim cut = heap.copyRoom().claim(new CopyRoom.Purpose("cuts", 0));
+    offer("b", RpcStreams.BULK, 8 << 20);
+    carry(receiver, (3 << 20) / RpcStream.FRAME_BYTES);
+    for (int second = 0; second < 30; second++) {
+      carry(receiver, 1);
+      receiver.forEach(server.id, RpcStream::review);
+    }
+    assertThat(cut.tryHold(1 << 20)).isFalse();
+
+    for (int second = 0; second < 30 && receiver.hasBacklog(server.id); second++) {
+      receiver.forEach(server.id, RpcStream::review);
+    }
 
     assertThat(cut.tryHold(1 << 20)).isTrue();
   }

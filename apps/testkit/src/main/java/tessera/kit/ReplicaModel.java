@@ -15,14 +15,21 @@ import tools.jackson.databind.json.JsonMapper;
 /** A model of one replica: a state and its open holds, oldest first. */
 final class ReplicaModel {
   final State state;
+  private final long seqOffset;
   private final List<Hold> holds = new ArrayList<>();
 
   ReplicaModel(State state) {
+    this(state, 0);
+  }
+
+  /** Makes a copy whose state is given each {@code seq} plus this offset. */
+  ReplicaModel(State state, long seqOffset) {
     this.state = state;
+    this.seqOffset = seqOffset;
   }
 
   Optional<Rejection> apply(String ops, long seq) {
-    return state.apply(ops.getBytes(UTF_8), seq);
+    return state.apply(ops.getBytes(UTF_8), seq + seqOffset);
   }
 
   Optional<Rejection> hold(String ops) {
@@ -35,7 +42,7 @@ final class ReplicaModel {
   }
 
   Optional<Rejection> commit(int hold, long seq) {
-    holds.remove(hold).apply(seq);
+    holds.remove(hold).apply(seq + seqOffset);
     return Optional.empty();
   }
 

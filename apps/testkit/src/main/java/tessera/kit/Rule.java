@@ -10,6 +10,7 @@ public enum Rule {
   SELF_CHECK("matchesItsHash is true of a sound state, and changes nothing"),
   SOUND_HOLDS("held parts apply as they would unheld, in any order and whatever comes between"),
   HELD("an edit is rejected as 'held' if it might fit once a hold ends, and never without a hold"),
+  VERSIONS("only a VersionedState judges an edit by the seqs that earlier edits had"),
   COVERAGE("the edits of a check are sometimes applied, sometimes held and sometimes rejected");
 
   private final String statement;

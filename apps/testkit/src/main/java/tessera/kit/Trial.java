@@ -14,18 +14,20 @@ import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.Rejection;
 import tessera.app.SelfCheckingState;
+import tessera.app.VersionedState;
 import tools.jackson.databind.JsonNode;
 
 /**
- * One random history of one board, run on three copies: the original, a twin that gets the same
- * calls, and one that is occasionally restored from a snapshot. The oracle for holds is the app
- * itself, run on a copy that has no holds.
+ * One random history of one board, run on four copies: the original, a twin that gets the same
+ * calls, one that gets other {@code seq}s, and one that is occasionally restored from a snapshot.
+ * The oracle for holds is the app itself, run on a copy that has no holds.
  */
 @SuppressWarnings("NullAway.Init") // run() creates the copies, so that it can report what they
 // throw.
 final class Trial {
   private static final int MAX_OPEN_HOLDS = 4;
   private static final int CALLS_SHOWN = 30;
+  private static final long SEQ_OFFSET_AFTER_A_LOSS = 1L << 40;
 
   private final App app;
   private final Edits edits;
@@ -37,6 +39,7 @@ final class Trial {
   private ReplicaModel original;
   private ReplicaModel twin;
   private ReplicaModel restarted;
+  private ReplicaModel renumbered;
   private long seq;
 
   Trial(App app, Edits edits, long seed, SeenStates seenStates) {
@@ -54,6 +57,7 @@ final class Trial {
       original = new ReplicaModel(app.create(initJson.getBytes(UTF_8)));
       twin = new ReplicaModel(app.create(initJson.getBytes(UTF_8)));
       requireAlike(twin, Rule.DETERMINISM);
+      renumbered = new ReplicaModel(app.create(initJson.getBytes(UTF_8)), SEQ_OFFSET_AFTER_A_LOSS);
       restart();
       for (int i = 0; i < steps; i++) {
         step();
@@ -151,6 +155,11 @@ final class Trial {
     transcript.add("  " + describe(result) + ", " + original.state.hash());
     requireAlike(twin, result, call.apply(twin), Rule.DETERMINISM);
     requireAlike(restarted, result, call.apply(restarted), Rule.SNAPSHOTS);
+    require(
+        original.state instanceof VersionedState
+            || call.apply(renumbered).isPresent() == result.isPresent(),
+        Rule.VERSIONS,
+        () -> "a copy whose edits had other seqs judges otherwise");
     return result;
   }
 

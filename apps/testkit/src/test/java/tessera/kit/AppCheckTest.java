@@ -35,6 +35,7 @@ class AppCheckTest {
     "NEVER_RELEASES,           HELD",
     "CALLS_HELD_SHORT,         HELD",
     "CALLS_SHORT_HELD,         HELD",
+    "TESTS_A_SEQ,              VERSIONS",
   })
   void aPlantedBugIsCaughtAndNamed(Bug bug, Rule rule) {
     Violation violation = violationOf(AppCheck.of(BalanceApp.app(bug), "[5]", AMOUNTS));

@@ -38,7 +38,8 @@ final class BalanceApp implements SelfCheckingState {
     APPLIES_HELD_PARTS_TWICE,
     NEVER_RELEASES,
     CALLS_HELD_SHORT,
-    CALLS_SHORT_HELD
+    CALLS_SHORT_HELD,
+    TESTS_A_SEQ
   }
 
   private static final AtomicLong SHARED = new AtomicLong();
@@ -82,7 +83,8 @@ final class BalanceApp implements SelfCheckingState {
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
     long amount = amountIn(opsJson);
-    Optional<Rejection> rejection = judge(amount);
+    Optional<Rejection> rejection =
+        bug == Bug.TESTS_A_SEQ && seq == 1 && amount == 1 ? reject("changed") : judge(amount);
     if (rejection.isEmpty()) {
       add(amount);
     } else if (bug == Bug.CHARGES_FOR_REJECTIONS) {

@@ -27,9 +27,6 @@ public final class BoardWatcher {
   /** The estimated size of an event, excluding its operations. */
   private static final int EVENT_BYTES = 256;
 
-  private static final String AHEAD =
-      "the board has gone on without seq %d, which this watch has seen: load the board afresh";
-
   private sealed interface Phase {}
 
   private enum Simple implements Phase {
@@ -169,7 +166,8 @@ public final class BoardWatcher {
       group.afterBarrier(
           () -> {
             if (board.canAnswer() && board.seq() < claimed) {
-              stallUntilSnapshot(AHEAD.formatted(claimed));
+              stallUntilSnapshot(Event.Stalled.ahead(board.name(), claimed).reason());
+              board.onWatcherAhead(claimed);
             }
           },
           () -> isChecked = false);
@@ -242,7 +240,7 @@ public final class BoardWatcher {
           history.read(
               board.name(),
               seq,
-              catchUp.throughSeq - seq,
+              Math.min(catchUp.throughSeq - seq, history.budget().scaled(HistoryPage.MAX_EDITS)),
               () -> phase == catchUp,
               page -> onOwnPage(catchUp, page));
     } else {
@@ -282,6 +280,9 @@ public final class BoardWatcher {
       }
       send(edit);
       catchUp.lostBytes -= sizeOf(edit);
+      if (isPaused && history.budget().areClientsBacklogged()) {
+        break; // The rest is read again once the client has room for it.
+      }
     }
     if (phase == catchUp && catchUp.lostBytes > MAX_BACKLOG_BYTES) {
       counters.backlogOverflows().increment();

@@ -16,6 +16,7 @@ import tessera.archive.EntryPage;
 import tessera.archive.Ranges;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.board.history.HistoryPage.Outcome;
 import tessera.board.machine.EditPart;
 import tessera.board.machine.SeqJumps;
@@ -259,6 +260,9 @@ public final class EditHistory {
   /** Tells a peer how far the lack reaches that a read after this {@code seq} has met. */
   public Answer.Lacking lackAfter(long seq) {
     long ordinal = jumps.ordinalOf(seq) + 1;
+    if (ordinal <= stream.expiredThrough() && store.log().format() >= Formats.HISTORY_AGES) {
+      return new Answer.Lacking(stream.expiredThrough(), true, true);
+    }
     return new Answer.Lacking(stream.lackingThrough(ordinal), stream.isGone(ordinal));
   }
 
@@ -310,12 +314,22 @@ public final class EditHistory {
     stream.raiseFloor(ordinal);
   }
 
+  /** Returns whether no edit up to this ordinal is kept or awaited. */
+  public boolean beginsAfter(long ordinal) {
+    return ordinal < stream.first();
+  }
+
+  /** Works like {@link #discardThrough}, for edits that have outlived their retention. */
+  public void expireThrough(long ordinal) {
+    stream.expireThrough(ordinal);
+  }
+
   /**
    * Stops waiting for ordinals that no member has. They are no loss if the history would begin with
    * them, and a member has discarded them for their age or for room.
    */
   public void onLackingEverywhere(long after, long last, boolean isDiscarded) {
-    if (isDiscarded && after < stream.first()) {
+    if (isDiscarded && beginsAfter(after)) {
       discardThrough(last);
     } else {
       discardedElsewhere = Math.max(discardedElsewhere, isDiscarded ? last : 0);

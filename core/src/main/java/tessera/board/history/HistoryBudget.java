@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import tessera.api.HeapShare;
 import tessera.api.ServerHeap;
 
@@ -25,12 +26,16 @@ public final class HistoryBudget {
   /** With this many reads waiting, a board that has any of them refuses further requests. */
   private static final int MAX_WAITING = 1 << 16;
 
+  /** Backlogged clients are sent little at a time, so most of a whole page would be wasted. */
+  private static final int SMALL_PAGES_PER_PAGE = 64;
+
   /** A read that waits for its turn. */
   interface Read {
     /** Returns false if it is no longer wanted. Otherwise {@link #onPageRead} must follow. */
     boolean start();
   }
 
+  private final BooleanSupplier areClientsBacklogged;
   private final long maxPages;
   private final long maxBacklogBytes;
   private final Map<EditHistory, Set<Read>> waiting = new LinkedHashMap<>();
@@ -40,6 +45,7 @@ public final class HistoryBudget {
   private boolean isStarting;
 
   public HistoryBudget(ServerHeap heap) {
+    this.areClientsBacklogged = heap::areClientsBacklogged;
     this.maxPages =
         Math.max(
             2, Math.min(heap.limitOfEachLane(HeapShare.HISTORY_PAGES) / PAGE_BYTES, MAX_PAGES));
@@ -48,8 +54,18 @@ public final class HistoryBudget {
 
   /** Makes a budget for one page at a time, and no backlog. */
   HistoryBudget() {
+    this.areClientsBacklogged = () -> false;
     this.maxPages = 1;
     this.maxBacklogBytes = 0;
+  }
+
+  boolean areClientsBacklogged() {
+    return areClientsBacklogged.getAsBoolean();
+  }
+
+  /** Scales the length of a watcher's page. */
+  int scaled(int usualLimit) {
+    return areClientsBacklogged() ? usualLimit / SMALL_PAGES_PER_PAGE : usualLimit;
   }
 
   boolean isCrowded(EditHistory history) {

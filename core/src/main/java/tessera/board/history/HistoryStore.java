@@ -14,6 +14,7 @@ import tessera.base.Encoder;
 import tessera.group.api.Group;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;
+import tessera.log.SharedHistory;
 import tessera.runtime.Clock;
 
 /** What the histories of all a node's replicas share. */
@@ -46,6 +47,7 @@ public final class HistoryStore {
     this.imports = new ImportQueue(clock);
     Archive.LEDGERS.forEach(unclaimed::remove);
     unclaimed.remove(Archive.TIME_LEDGER);
+    unclaimed.remove(SharedHistory.FOUND_AGAIN);
   }
 
   /** Erases what a crash has left of erased replicas, once all others have been opened. */

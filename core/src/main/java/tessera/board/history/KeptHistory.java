@@ -3,11 +3,15 @@ package tessera.board.history;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import tessera.api.Event;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
+import tessera.archive.Entry;
 import tessera.archive.EntryPage;
 import tessera.archive.Retention;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
 import tessera.board.history.HistoryPage.Outcome;
 import tessera.board.machine.SeqJumps;
 import tessera.group.api.SetAsideCopy;
@@ -27,6 +31,8 @@ public final class KeptHistory {
         @Override
         public void onMissingChanged() {}
       };
+
+  private static final int EXPORT_BYTES = 192 << 10;
 
   private final ArchiveStream stream;
   private final boolean isSetAside;
@@ -84,6 +90,53 @@ public final class KeptHistory {
           finish.accept(new HistoryPage(events, events.isEmpty() ? Outcome.GONE : Outcome.FOUND));
         },
         () -> finish.accept(HistoryPage.empty(Outcome.UNREADABLE)));
+  }
+
+  /** Returns false from a start until it is known which edits are here. */
+  public boolean isChecked() {
+    return stream.isChecked();
+  }
+
+  /** Returns whether more edits may be in a file that cannot be read just now. */
+  public boolean mayHaveUnread() {
+    return stream.mayHaveUnread();
+  }
+
+  /**
+   * Reads some edits after an ordinal as they are stored, for another server to {@link #take}.
+   *
+   * @param done gets them with the last one's ordinal
+   */
+  public void export(long after, long last, ObjLongConsumer<byte[]> done, Runnable failed) {
+    var page = new EntryPage(after, last, EXPORT_BYTES);
+    stream.read(
+        page,
+        () -> {
+          var out = new Encoder();
+          for (Entry entry : page.entries()) {
+            out.number(entry.ordinal()).fixed64(entry.millis()).bytes(entry.content().rest());
+          }
+          if (page.last() > after) {
+            done.accept(out.toBytes(), page.last());
+          } else {
+            failed.run();
+          }
+        },
+        failed);
+  }
+
+  /** Appends what {@link #export} has given, to the history of a copy that is arriving. */
+  public void take(byte[] exported, SetAsideCopy copy) {
+    for (var in = new Decoder(exported); in.remaining() > 0; ) {
+      long ordinal = in.number();
+      long millis = in.fixed64();
+      byte[] content = in.bytes();
+      if (stream.isBlank()) {
+        stream.raiseFloor(ordinal - 1);
+        stream.setLineage(copy.wallMillis());
+      }
+      stream.append(ordinal, millis, new Encoder().raw(content, 0, content.length));
+    }
   }
 
   /** Drops the edits, unless they still belong to a replica. */

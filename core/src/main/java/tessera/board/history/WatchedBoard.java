@@ -25,6 +25,9 @@ public interface WatchedBoard {
    */
   boolean mayShowNow();
 
+  /** Takes note that a watcher has seen this {@code seq}, and that the whole board is below it. */
+  void onWatcherAhead(long seenSeq);
+
   /** Returns a snapshot of the board, or an error if its application cannot write one. */
   Answer show();
 }

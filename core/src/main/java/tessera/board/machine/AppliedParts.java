@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
+import tessera.base.Formats;
 
 /**
  * A voter's memory of the parts that it has applied and released. Without it, a late request for a
@@ -55,13 +56,16 @@ final class AppliedParts {
   }
 
   /** Returns a no vote if the edit is over, and otherwise null. */
-  Answer.@Nullable Rejected objectionTo(MultiBoardStep.Ask ask) {
+  Answer.@Nullable Rejected objectionTo(MultiBoardStep.Ask ask, int format) {
     long seq = seqOf(ask.id());
     if (seq != MultiBoardStep.NO_SEQ) {
       return BoardRefusals.applied(ask.board(), seq);
     }
-    return isSettled(ask.id())
-        ? BoardRefusals.aborted(ask.board(), "its client has settled it")
-        : null;
+    if (!isSettled(ask.id())) {
+      return null;
+    }
+    return format >= Formats.SETTLED_VOTES
+        ? BoardRefusals.VOTE_ON_SETTLED
+        : BoardRefusals.aborted(ask.board(), "its client has settled it");
   }
 }

@@ -7,12 +7,15 @@ import tessera.api.AnswerCodec;
 import tessera.api.BackupRequest;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.Event;
+import tessera.api.EventCodec;
 import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.MalformedException;
+import tessera.base.ServerId;
 
 /**
  * What a board's replicas multicast to each other. Each message names the format in which its
@@ -33,7 +36,9 @@ public sealed interface BoardMessage {
     RETAIN,
     FOLLOWING_EDIT,
     SET_TIME_BACK,
-    RETRYING_EDIT;
+    RETRYING_EDIT,
+    REDONE,
+    SKIP;
 
     private static final Kind[] ALL = values();
     private static final int BITS = 5;
@@ -127,6 +132,8 @@ public sealed interface BoardMessage {
       case REBASE -> new Rebase();
       case RETAIN -> new Retain(in.int31());
       case SET_TIME_BACK -> new SetTimeBack(in.number(), in.number());
+      case REDONE -> Redone.read(in);
+      case SKIP -> new Skip(in.number(), in.number());
       case IMPORT -> Imported.read(in);
       case EDIT, FOLLOWING_EDIT, RETRYING_EDIT -> Edit.read(Kind.in(head), in);
       case DECIDE -> Decide.read(in);
@@ -448,6 +455,75 @@ public sealed interface BoardMessage {
     @Override
     public void write(Encoder out, int format) {
       message.write(Kind.CARRIER.begin(out, format).list(steps, Asked::writeFields), format);
+    }
+  }
+
+  /**
+   * Edits that an accepted loss has taken off the board. The message has no effect unless the board
+   * still has this {@code seq}, and its {@link DedupTable} this tick.
+   *
+   * @param growthBytes the most heap that the edits can add
+   * @param edits their versions are translated
+   * @param nextMove the part of a move that follows them, which is only noted
+   * @param atMillis the {@code at} for the attempts at that move
+   * @param leavesHalves whether an operator is being shown a half move. This counts at any {@code
+   *     seq}
+   */
+  record Redone(
+      long seq,
+      long tick,
+      Timestamps timestamps,
+      long growthBytes,
+      List<Event.Edit> edits,
+      Event.@Nullable Edit nextMove,
+      long atMillis,
+      boolean leavesHalves,
+      List<Testimony> testimonies)
+      implements BoardMessage {
+    private static Redone read(Decoder in) {
+      return new Redone(
+          in.number(),
+          in.number(),
+          Timestamps.read(in),
+          in.number(),
+          in.list(EventCodec::readEdit),
+          in.flag() ? EventCodec.readEdit(in) : null,
+          in.number(),
+          in.flag(),
+          in.list(Testimony::read));
+    }
+
+    @Override
+    public void write(Encoder out, int format) {
+      timestamps.write(Kind.REDONE.begin(out, format).number(seq).number(tick));
+      out.number(growthBytes).list(edits, EventCodec::writeEdit).flag(nextMove != null);
+      if (nextMove != null) {
+        EventCodec.writeEdit(nextMove, out);
+      }
+      out.number(atMillis).flag(leavesHalves).list(testimonies, Testimony::write);
+    }
+  }
+
+  /** The {@linkplain ForkPoint#markOf marks} of the last edits in a server's kept copy. */
+  record Testimony(ServerId server, List<Long> marks) {
+    static Testimony read(Decoder in) {
+      return new Testimony(ServerId.read(in), in.list(Decoder::fixed64));
+    }
+
+    void write(Encoder out) {
+      server.write(out);
+      out.list(marks, (mark, to) -> to.fixed64(mark));
+    }
+  }
+
+  /**
+   * Makes {@code seq} jump without a loss. It has no effect unless the board is still where its
+   * sender saw it, so all edits before the jump were safe.
+   */
+  record Skip(long fromSeq, long toSeq) implements BoardMessage {
+    @Override
+    public void write(Encoder out, int format) {
+      Kind.SKIP.begin(out, format).number(fromSeq).number(toSeq);
     }
   }
 

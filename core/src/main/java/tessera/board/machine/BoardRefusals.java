@@ -21,6 +21,10 @@ public final class BoardRefusals {
       new Answer.Rejected(
           "", MultiBoardStep.NO_SEQ, AppliedParts.APPLIED, "a different edit has its name");
 
+  /** The vote of a board on which the edit's client has settled it. No client sees it. */
+  static final Answer.Rejected VOTE_ON_SETTLED =
+      new Answer.Rejected("", -2, AppliedParts.APPLIED, "its client has settled it");
+
   static final Answer NO_PREDECESSOR =
       new Refused(
           Refused.Reason.OUT_OF_ORDER,
@@ -75,6 +79,10 @@ public final class BoardRefusals {
             && invalid.reason() == Answer.Invalid.Reason.REUSED;
   }
 
+  static boolean saysSettled(Answer.Rejected vote) {
+    return vote.reason().equals(AppliedParts.APPLIED) && vote.seq() == VOTE_ON_SETTLED.seq();
+  }
+
   public static Answer silentVoter() {
     return new Refused(
         Refused.Reason.NO_MAJORITY,
@@ -112,7 +120,7 @@ public final class BoardRefusals {
   }
 
   /**
-   * Returns the objection with the higher priority: a part that is applied already comes first,
+   * Returns the objection with the higher priority: a part that is applied or settled comes first,
    * then a reused name, then "held", then any permanent reason, then "aborted".
    */
   public static Answer.Rejected higherPriority(
@@ -184,6 +192,12 @@ public final class BoardRefusals {
         board
             + " is the name of a kept copy, which can only be read by itself, or deleted;"
             + " redo its edits on the original board");
+  }
+
+  public static Answer displaced(String board) {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.NOT_POSSIBLE,
+        "board " + board + " can only be read or deleted; copy its state to a new board");
   }
 
   /** Backups leave such a board out. Other boards and clients must expect it to come back. */

@@ -31,6 +31,7 @@ public final class DecisionTable {
   private final BoardContent content;
   private final TimestampQueue timestampQueue;
   private final DedupTable dedupTable;
+  private final RedoneMove redoneMove;
   private final OrderedTable<EditId, CommitRecord> open =
       new OrderedTable<>() {
         @Override
@@ -40,10 +41,15 @@ public final class DecisionTable {
       };
   private long digest;
 
-  DecisionTable(BoardContent content, TimestampQueue timestampQueue, DedupTable dedupTable) {
+  DecisionTable(
+      BoardContent content,
+      TimestampQueue timestampQueue,
+      DedupTable dedupTable,
+      RedoneMove redoneMove) {
     this.content = content;
     this.timestampQueue = timestampQueue;
     this.dedupTable = dedupTable;
+    this.redoneMove = redoneMove;
   }
 
   /** The edit's record, if it is committed and some board's {@code seq} is still missing. */
@@ -128,11 +134,18 @@ public final class DecisionTable {
     if (!decide.isOfFormat7() && content.mayHaveJumpedSince(decide.beganAtSeq())) {
       return BoardRefusals.overtakenByLoss();
     }
+    if (redoneMove.hasClosed(edit.id(), edit.atMillis())) {
+      return RedoneMove.CLOSED;
+    }
     Answer own =
         open.size() < TimestampQueue.MAX_OPEN
             ? timestampQueue.prepare(EditPart.of(decide, position), null, null)
             : BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
     Answer.Rejected objection = decide.objection();
+    Answer.Rejected overtaken = redoneMove.objectionTo(edit.id());
+    if (overtaken != null) {
+      objection = BoardRefusals.higherPriority(overtaken, objection);
+    }
     if (own instanceof Answer.Voted voted) {
       if (objection == null) {
         return commit(decide, voted.timestamp());
@@ -147,13 +160,22 @@ public final class DecisionTable {
           timestampQueue.contains(edit.id()) ? rejected : content.asLogged(rejected, edit, true);
       objection = BoardRefusals.higherPriority(rejected, objection);
     }
-    // A voter can have applied an edit that has no outcome only if this board has lost its
-    // decision.
-    Answer outcome =
-        objection.reason().equals(AppliedParts.APPLIED) ? BoardRefusals.partlyLost() : objection;
+    if (objection.isWorthRetrying() && redoneMove.close(edit.id(), edit.atMillis())) {
+      return RedoneMove.CLOSED;
+    }
+    Answer outcome = outcomeOf(edit.id(), objection);
     dedupTable.remember(
         edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome, edit.fingerprint()));
     return outcome;
+  }
+
+  private static Answer outcomeOf(EditId id, Answer.Rejected objection) {
+    if (BoardRefusals.saysSettled(objection)) {
+      return DedupTable.settled(id);
+    }
+    // A voter can have applied an edit that has no outcome only if this board has lost its
+    // decision.
+    return objection.reason().equals(AppliedParts.APPLIED) ? BoardRefusals.partlyLost() : objection;
   }
 
   /**
@@ -273,6 +295,7 @@ public final class DecisionTable {
   private void abortUnlessDecided(MultiBoardStep.Remind remind) {
     if (remind.seq() == 0
         && !timestampQueue.isSealed()
+        && !redoneMove.close(remind.id(), remind.atMillis())
         && dedupTable.recall(
                 remind.id(),
                 remind.fingerprint(),

@@ -11,6 +11,7 @@ import tessera.api.DedupWatermarks;
 import tessera.api.DedupWatermarks.Tombstone;
 import tessera.api.EditId;
 import tessera.api.Fingerprint;
+import tessera.api.MultiBoardStep.HandOver.Move;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -63,8 +64,34 @@ public final class DedupTable {
 
   // These are not replicated.
   private int forgotten;
+  private long denials;
   private long bytes;
   private ObjLongConsumer<String> observer = (subject, grownBytes) -> {};
+
+  interface OutcomeVisitor {
+    void visit(EditId id, long latestAtMillis, EditOutcome outcome);
+  }
+
+  /** Visits the final answers, and not the {@link AppliedParts}. */
+  void forEachOutcome(OutcomeVisitor visitor) {
+    for (ClientOutcomes client : clients.all()) {
+      if (client.name().kind() == ClientName.Kind.EDITS) {
+        client.forEachOutcome(visitor);
+      }
+    }
+  }
+
+  /** Returns the confirmed multi-board edits that are neither settled nor below this floor. */
+  public List<Move> movesSince(long floorMillis) {
+    var moves = new ArrayList<Move>();
+    forEachOutcome(
+        (id, atMillis, outcome) -> {
+          if (atMillis >= floorMillis && outcome.other() instanceof Answer.Confirmed confirmed) {
+            moves.add(new Move(id, atMillis, outcome.fingerprint(), confirmed));
+          }
+        });
+    return moves;
+  }
 
   ClientIndex clients() {
     return clients;
@@ -145,7 +172,13 @@ public final class DedupTable {
       forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
       forgottenEdits.compact(timestamps);
     }
+    denials++;
     return expired();
+  }
+
+  /** Counts the edits that this table has rejected or called expired, since it was loaded. */
+  long denials() {
+    return denials;
   }
 
   static Answer expired() {
@@ -396,6 +429,7 @@ public final class DedupTable {
             || (atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS
                 && clients.hasManyUnpacked());
     client.add(n, outcome, atMillis, tick);
+    denials += outcome.other() instanceof Answer.Rejected ? 1 : 0;
     if (isFormat6()) {
       client.keepUntil(n, ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
     }

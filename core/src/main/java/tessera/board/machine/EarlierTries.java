@@ -1,5 +1,7 @@
 package tessera.board.machine;
 
+import static java.util.Objects.requireNonNullElse;
+
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
@@ -33,8 +35,11 @@ record EarlierTries(BoardStateMachine machine, BoardMessage.Edit retry) {
     return null;
   }
 
-  /** Restores the rejections that a loss has taken, so that no late copy is applied as well. */
-  void close() {
+  /**
+   * Restores the outcomes of the earlier tries. Unless a survivor has applied one, that is the
+   * rejection that a loss may have taken, so that no late copy is applied as well.
+   */
+  void close(RenumberedEdits survivors) {
     DedupTable table = machine.dedupTable();
     for (EditId name : retry.retries()) {
       if (table.find(name) == null
@@ -42,7 +47,9 @@ record EarlierTries(BoardStateMachine machine, BoardMessage.Edit retry) {
           && machine.decisions().find(name) == null) {
         Answer held =
             machine.content().toAnswer(new Rejection(Rejection.HELD, "it has been tried again"));
-        table.remember(name, retry.atMillis(), 0, EditOutcome.of(held, Fingerprint.NONE));
+        EditOutcome outcome =
+            requireNonNullElse(survivors.find(name), EditOutcome.of(held, Fingerprint.NONE));
+        table.remember(name, retry.atMillis(), 0, outcome);
       }
     }
   }

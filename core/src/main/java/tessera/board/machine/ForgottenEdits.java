@@ -37,6 +37,9 @@ public final class ForgottenEdits {
   /** Clocks that are ahead for less than this are harmless, up to {@link #MAX_NAMED} clients. */
   public static final int NAMED_DAYS = 7;
 
+  /** The same while memory is plentiful. It takes two bytes in a message. */
+  public static final int MOST_NAMED_DAYS = 3_650;
+
   private static final int TOMBSTONE_BYTES = 56;
 
   /** In ascending order of {@code toMillis}. */

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class RelativeVersions {
   private static final int MAX_DIGITS = 18;
   private static final Pattern NEGATIVE_VALUE =
       Pattern.compile(":-([0-9.]{1,64}(?:[eE][-+]?[0-9]{1,3})?)(?=[,}])");
+
+  private static final Pattern POSITIVE_VALUE =
+      Pattern.compile(":([0-9.]{1,64}(?:[eE][-+]?[0-9]{1,3})?)(?=[,}])");
 
   private RelativeVersions() {}
 
@@ -84,10 +88,25 @@ final class RelativeVersions {
    * resend, which may spell the field's name and its number in any way.
    */
   static byte[] respell(byte[] json) {
+    return rewrite(json, NEGATIVE_VALUE, digits -> "-" + digits);
+  }
+
+  /** Replaces each version that is not relative. */
+  static byte[] replaceAbsolute(byte[] json, LongUnaryOperator replacement) {
+    return rewrite(
+        json,
+        POSITIVE_VALUE,
+        digits ->
+            digits.matches("[0-9]{1," + MAX_DIGITS + "}")
+                ? Long.toString(replacement.applyAsLong(Long.parseLong(digits)))
+                : digits);
+  }
+
+  private static byte[] rewrite(byte[] json, Pattern value, UnaryOperator<String> replacement) {
     var plain = new ByteArrayOutputStream(json.length);
     int copied = 0;
     int depth = 0;
-    Matcher number = NEGATIVE_VALUE.matcher(new String(json, ISO_8859_1));
+    Matcher number = value.matcher(new String(json, ISO_8859_1));
     for (int at = 0; at < json.length; at++) {
       depth += depthChangeAt(json[at]);
       if (json[at] == '"') {
@@ -98,8 +117,8 @@ final class RelativeVersions {
             && number.region(at + 1, json.length).lookingAt()
             && Fingerprint.isVersionField(Arrays.copyOfRange(json, opening, at + 1))) {
           plain.write(json, copied, opening - copied);
-          plain.writeBytes(FIELD);
-          plain.writeBytes(inDigits(number.group(1)).getBytes(US_ASCII));
+          plain.write(FIELD, 0, FIELD.length - "-".length());
+          plain.writeBytes(replacement.apply(inDigits(number.group(1))).getBytes(US_ASCII));
           copied = number.end();
         }
       }

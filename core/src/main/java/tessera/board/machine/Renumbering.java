@@ -19,6 +19,16 @@ record Renumbering(String board, long keptSeq, long firstSeq) {
     return seq > keptSeq ? firstSeq + seq - keptSeq : seq;
   }
 
+  /** Is the inverse of {@link #of(long)}. */
+  long formerOf(long seq) {
+    return seq > firstSeq ? keptSeq + seq - firstSeq : seq;
+  }
+
+  /** Whether only the lost servers can have told a client this number. */
+  boolean isLost(long seq) {
+    return keptSeq < seq && seq < firstSeq;
+  }
+
   /** Leaves the numbers of other boards as they are. */
   Answer of(Answer answer) {
     if (answer instanceof Answer.Confirmed confirmed) {

@@ -20,13 +20,17 @@ public final class SeqJumps {
   /** Oldest first. Nearly all boards share the empty list, which is thus in the CPU cache. */
   private List<Jump> jumps = List.of();
 
-  /** Forgets the gaps of a history that a restore has not uploaded to its end. */
+  /** Forgets the gaps of an uploaded history that cannot be that of its board. */
   public void clear() {
     jumps = List.of();
   }
 
   public void add(long keptSeq, long nextSeq) {
     jumps = Stream.concat(jumps.stream(), Stream.of(new Jump(keptSeq, nextSeq))).toList();
+  }
+
+  int count() {
+    return jumps.size();
   }
 
   /** Returns the {@code seq} at which the last gap ends, or 0. */

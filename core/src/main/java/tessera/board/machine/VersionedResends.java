@@ -1,6 +1,6 @@
 package tessera.board.machine;
 
-import java.util.function.LongUnaryOperator;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Fingerprint;
@@ -11,16 +11,21 @@ import tessera.base.Formats;
  *
  * <p>A resend may have the relative versions or the {@code seq}s that they stand for. By then the
  * board may have forgotten those {@code seq}s, or an accepted loss may have changed them. So the
- * outcome has a <em>split</em> fingerprint: its low bits cover the whole text, and the others cover
- * all but the versions. The low bits count only while the versions can be compared.
+ * outcome has a <em>split</em> fingerprint: one part covers all but the versions, one the text as
+ * it was sent, and one the text with its {@code seq}s. A resend must match the first, and one of
+ * the others.
  */
 final class VersionedResends {
-  private static final long LOW_BITS = (1L << 24) - 1;
+  private static final long RESOLVED_BITS = (1L << 20) - 1;
+  private static final long SENT_BITS = RESOLVED_BITS << 20;
+  private static final long VERSIONLESS_BITS = ~(RESOLVED_BITS | SENT_BITS);
 
   private final String board;
   private final DedupTable dedupTable;
+  private final RenumberedEdits renumbered;
 
-  VersionedResends(String board, DedupTable dedupTable) {
+  VersionedResends(String board, DedupTable dedupTable, RenumberedEdits renumbered) {
+    this.renumbered = renumbered;
     this.board = board;
     this.dedupTable = dedupTable;
   }
@@ -35,7 +40,10 @@ final class VersionedResends {
       return ops == null ? null : attempt;
     }
     return attempt.withOps(
-        ops, format >= Formats.SPLIT_FINGERPRINTS ? split(ops) : Fingerprint.ofPart(board, ops));
+        ops,
+        format >= Formats.SPLIT_FINGERPRINTS
+            ? split(attempt.opsJson(), ops)
+            : Fingerprint.ofPart(board, ops));
   }
 
   /**
@@ -43,7 +51,7 @@ final class VersionedResends {
    *
    * @param otherwise the answer if no outcome is this edit's
    */
-  Answer answerTo(BoardMessage.Edit attempt, boolean hasHadLoss, Answer otherwise) {
+  Answer answerTo(BoardMessage.Edit attempt, Answer otherwise) {
     EditOutcome outcome = dedupTable.find(attempt.id());
     // The fingerprint of a multi-board edit covers more than this board's part.
     if (outcome == null || attempt.fingerprint() != Fingerprint.ofPart(board, attempt.opsJson())) {
@@ -51,11 +59,9 @@ final class VersionedResends {
     }
     attempt = attempt.withOps(RelativeVersions.respell(attempt.opsJson()), attempt.fingerprint());
     byte[] ops = resolve(attempt);
-    long difference = outcome.fingerprint() ^ split(ops == null ? attempt.opsJson() : ops);
-    long ignored = hasHadLoss || (ops == null && lacksOnlySettledEdits(attempt)) ? LOW_BITS : 0;
-    if ((difference & ~ignored) == 0
-        || !outcome.isOfOtherEdit(attempt.fingerprint())
-        || (ops != null && !outcome.isOfOtherEdit(Fingerprint.ofPart(board, ops)))) {
+    if (matches(outcome, attempt.opsJson(), SENT_BITS)
+        || !outcome.isOfOtherEdit(withAnyVersions(attempt.opsJson()))
+        || (ops != null && matchesResolved(outcome, ops))) {
       return outcome.answerTo(outcome.fingerprint(), board);
     }
     return ops == null ? BoardRefusals.NO_SUCH_VERSION : otherwise;
@@ -65,16 +71,33 @@ final class VersionedResends {
     return RelativeVersions.resolve(attempt.opsJson(), n -> dedupTable.seqOf(attempt.id(), n));
   }
 
-  /** A version that names a rejected edit, or one never made, cannot have been the first's. */
-  private boolean lacksOnlySettledEdits(BoardMessage.Edit attempt) {
-    ClientName client = ClientName.of(attempt.id());
-    LongUnaryOperator someSeq =
-        n -> dedupTable.isSettled(client, n) ? 1 : dedupTable.seqOf(attempt.id(), n);
-    return RelativeVersions.resolve(attempt.opsJson(), someSeq) != null;
+  /** Returns the fingerprint for an edit whose client's versions are no longer known. */
+  long withAnyVersions(byte[] ops) {
+    return Fingerprint.ofPartWithoutVersions(board, ops);
   }
 
-  private long split(byte[] ops) {
-    return (Fingerprint.ofPartWithoutVersions(board, ops) & ~LOW_BITS)
-        | (Fingerprint.ofPart(board, ops) & LOW_BITS);
+  private boolean matchesResolved(EditOutcome outcome, byte[] ops) {
+    return matches(outcome, ops, RESOLVED_BITS)
+        || renumbered.renumberings().stream().anyMatch(loss -> matchesAcross(loss, outcome, ops));
+  }
+
+  /** The lost servers may have confirmed the edit's predecessor under any of their numbers. */
+  private boolean matchesAcross(Renumbering loss, EditOutcome outcome, byte[] ops) {
+    byte[] former = RelativeVersions.replaceAbsolute(ops, loss::formerOf);
+    byte[] withoutLost =
+        RelativeVersions.replaceAbsolute(ops, seq -> loss.isLost(seq) ? 0 : loss.formerOf(seq));
+    return matches(outcome, former, Arrays.equals(former, withoutLost) ? RESOLVED_BITS : 0);
+  }
+
+  /** The outcome's fingerprint is split only if its attempt had relative versions. */
+  private boolean matches(EditOutcome outcome, byte[] ops, long versionBits) {
+    return !outcome.isOfOtherEdit(Fingerprint.ofPart(board, ops))
+        || ((outcome.fingerprint() ^ split(ops, ops)) & (VERSIONLESS_BITS | versionBits)) == 0;
+  }
+
+  private long split(byte[] sent, byte[] resolved) {
+    return (withAnyVersions(resolved) & VERSIONLESS_BITS)
+        | (Fingerprint.ofPart(board, sent) & SENT_BITS)
+        | (Fingerprint.ofPart(board, resolved) & RESOLVED_BITS);
   }
 }

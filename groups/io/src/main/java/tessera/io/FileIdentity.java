@@ -26,11 +26,14 @@ record FileIdentity(Path path, Object key) {
     return new FileIdentity(other, key);
   }
 
+  /** Throws an {@link UnreadableFileException} if the answer is not known. */
   boolean isInPlace() throws IOException {
     try {
       return equals(of(path));
     } catch (NoSuchFileException e) {
       return false;
+    } catch (IOException e) {
+      throw new UnreadableFileException(path, e);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -25,7 +26,7 @@ final class PageCacheRepair {
   private PageCacheRepair() {}
 
   /**
-   * Repairs the file at this path, or returns false if its file system has no direct reads.
+   * Repairs the file at this path, or returns false if a cached sector could not be read directly.
    *
    * @param cached its content as an ordinary read returned it
    * @param unreadable the offsets of the sectors which that read failed on. They are left alone,
@@ -33,15 +34,25 @@ final class PageCacheRepair {
    */
   static boolean repair(Path path, byte[] cached, List<Integer> unreadable, FileChannel file)
       throws IOException {
-    ByteBuffer stored;
-    try (var device = new DirectFile(path)) {
-      stored = readWhatIsGiven(new SectorReader(path, device, cached.length), cached.length);
+    DirectFile device;
+    try {
+      device = new DirectFile(path);
     } catch (IOException e) {
       LOG.info("Cannot read {} past the page cache: {}", path, e.toString());
       return false;
     }
-    writeDifferences(cached, stored, Set.copyOf(unreadable), file);
-    return true;
+    try (device) {
+      return repair(new SectorReader(path, device, cached.length), cached, unreadable, file);
+    }
+  }
+
+  static boolean repair(
+      SectorReader device, byte[] cached, List<Integer> unreadable, FileChannel file)
+      throws IOException {
+    var skipped = new HashSet<>(unreadable);
+    ByteBuffer stored = readWhatIsGiven(device, cached.length, skipped);
+    writeDifferences(cached, stored, skipped, file);
+    return skipped.size() == unreadable.size();
   }
 
   /**
@@ -63,8 +74,9 @@ final class PageCacheRepair {
     file.force(false);
   }
 
-  /** A sector that the device does not give is left blank, so that it is written from the cache. */
-  private static ByteBuffer readWhatIsGiven(SectorReader device, int size) throws IOException {
+  /** Adds the sectors that the device does not give to the set. It may well have them. */
+  private static ByteBuffer readWhatIsGiven(SectorReader device, int size, Set<Integer> failed)
+      throws IOException {
     try {
       return ByteBuffer.wrap(device.readOnce(0, size));
     } catch (UnreadableFileException whole) {
@@ -73,9 +85,7 @@ final class PageCacheRepair {
         try {
           stored.put(offset, device.readOnce(offset, Math.min(SECTOR_BYTES, size - offset)));
         } catch (UnreadableFileException e) {
-          if (!DirectFile.isErrorOfDevice(e)) {
-            throw e;
-          }
+          failed.add(offset);
         }
       }
       return stored;

@@ -131,7 +131,7 @@ final class SegmentFile implements Closeable {
     return mark.offset() < size;
   }
 
-  /** Writes and syncs, and returns whether the file {@link #isSound} afterwards. */
+  /** Writes and syncs, and returns whether the file is known to be {@linkplain #isSound sound}. */
   boolean write(int offset, ByteBuffer bytes, Disk.@Nullable Mark mark) throws IOException {
     int length = bytes.remaining();
     byte[] start = new byte[Math.min(SAMPLE_BYTES, length)];
@@ -148,7 +148,11 @@ final class SegmentFile implements Closeable {
     if (offset < SAMPLE_BYTES) {
       first = written;
     }
-    return isWholeAtPath() || isSound();
+    try {
+      return isWholeAtPath() || isSound();
+    } catch (UnreadableFileException unknown) {
+      return false;
+    }
   }
 
   /** A write that fails is blanked, or the page cache would show it to the next start as synced. */

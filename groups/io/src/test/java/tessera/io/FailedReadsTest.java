@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a sound segment fail. It has two writes, with a 1 and a 2. */
 final class FailedReadsTest {
@@ -73,6 +74,28 @@ final class FailedReadsTest {
     assertThat(files.read(1, SECTOR_BYTES, 1)).containsExactly(0);
     restart();
     assertThat(files.read(1, 0, SIZE)).startsWith(1).doesNotContain(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a whole bad file counts as an outage",
+      withExceptions = UnreadableFileException.class)
+  void aWholeFileThatStaysBadBesideAReadableOneIsGivenUpAndKept() throws IOException {
+    files.create(2, SIZE, new byte[0]);
+    files.close();
+    device.failAll();
+    var other = new FailingDevice();
+    SectorReader.Device devices =
+        (path, channel) -> (path.equals(segment) ? device : other).reading(channel::read);
+
+    other.isDown = true;
+    assertThatThrownBy(() -> SegmentFiles.open(folder, devices)).hasMessageContaining("failing");
+    other.isDown = false;
+    files = SegmentFiles.open(folder, devices);
+
+    assertThat(files.unreadableSectors(1)).hasSize(SIZE / SECTOR_BYTES);
+    files.delete(1);
+    assertThat(Path.of(segment + ".unreadable")).hasBinaryContent(content);
   }
 
   @Test

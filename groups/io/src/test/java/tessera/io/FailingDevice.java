@@ -13,6 +13,8 @@ final class FailingDevice {
   /** Whether the reads that succeed are only served by the page cache. */
   volatile boolean isDown;
 
+  volatile boolean hasDirectReads = true;
+
   void failAll() {
     fail(0, Long.MAX_VALUE);
   }
@@ -56,7 +58,7 @@ final class FailingDevice {
 
       @Override
       public boolean canReadPastCache(Path path) {
-        return true;
+        return hasDirectReads;
       }
 
       @Override

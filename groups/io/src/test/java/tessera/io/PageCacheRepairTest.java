@@ -59,6 +59,20 @@ final class PageCacheRepairTest {
     assertThat(path).hasBinaryContent(ones(0, SIZE));
   }
 
+  @Test
+  void sectorsThatOnlyTheCacheGivesAreNotWrittenInPlace() throws IOException {
+    Path path = Files.write(directory.resolve("segment"), new byte[SIZE]);
+    var device = new FailingDevice();
+    device.failAll();
+    var direct = new SectorReader(path, device.reading((target, position) -> -1), SIZE);
+
+    try (var file = FileChannel.open(path, WRITE)) {
+      assertThat(PageCacheRepair.repair(direct, ones(0, SIZE), List.of(), file)).isFalse();
+    }
+
+    assertThat(path).hasBinaryContent(new byte[SIZE]);
+  }
+
   private static byte[] ones(int from, int to) {
     byte[] bytes = new byte[SIZE];
     Arrays.fill(bytes, from, to, (byte) 1);

@@ -1,5 +1,7 @@
 package tessera.io;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +67,22 @@ final class ReplacedFolderTest {
 
       assertThat(nextEvent()).contains(FAILURE);
       assertThat(folder().resolve(SEGMENT)).hasContent("theirs");
+    }
+  }
+
+  @Test
+  void errorsOfStatOnlyDelayTheWork() throws Exception {
+    try (FileDisk disk = openWithOneSegment()) {
+      // A link that leads to itself fails every look at a path, and says nothing about the file.
+      Path lock = folder().resolve("log.lock");
+      Path saved = Files.createLink(parent.resolve("saved"), lock);
+      Files.move(Files.createSymbolicLink(parent.resolve("loop"), lock), lock, ATOMIC_MOVE);
+
+      disk.delete(1, () -> events.add("deleted"));
+      assertThat(events.poll(3 * FileGuard.CHECK_MILLIS, MILLISECONDS)).isNull();
+      Files.move(saved, lock, ATOMIC_MOVE);
+
+      assertThat(nextEvent()).isEqualTo("deleted");
     }
   }
 

@@ -2,6 +2,7 @@ package tessera.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static tessera.runtime.Disk.SECTOR_BYTES;
 
 import java.io.IOException;
@@ -10,6 +11,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.testing.BrokenPromise;
 
 final class SectorReaderTest {
   private static final int SIZE = 4 << 20;
@@ -88,6 +91,23 @@ final class SectorReaderTest {
 
     assertThatThrownBy(() -> readerOf(closed).read(0, 10))
         .isInstanceOf(ClosedChannelException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without direct reads it looks like an outage of the device",
+      withExceptions = BrokenPromise.class)
+  void aLargeBadAreaIsGivenUpWithoutDirectReadsToo() {
+    device.hasDirectReads = false;
+    device.fail(BAD, BAD + (2L << 20));
+
+    Throwable failure = catchThrowable(() -> reader.read(0, SIZE));
+
+    BrokenPromise.require(
+        !(failure instanceof UnreadableFileException),
+        "a damaged log is opened",
+        String.valueOf(failure));
+    assertThat(reader.badSectors()).hasSize((2 << 20) / SECTOR_BYTES);
   }
 
   private static SectorReader readerOf(SectorReader.Source file) {

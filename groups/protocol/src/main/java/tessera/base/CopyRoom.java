@@ -13,8 +13,19 @@ public interface CopyRoom {
    *
    * @param overdrafts how many such copies of the whole server may go on when the room is used up.
    *     With at least one, a copy waits only for others of its kind, so purposes cannot deadlock
+   * @param isRationed whether all such purposes together get only a part of the room. That is for
+   *     the copies which clients can ask for in any number, and which would leave none for the rest
    */
-  record Purpose(String name, int overdrafts) {}
+  record Purpose(String name, int overdrafts, boolean isRationed) {
+    public Purpose(String name, int overdrafts) {
+      this(name, overdrafts, false);
+    }
+
+    /** Returns a purpose that serves the readers and watchers of single boards. */
+    public static Purpose rationed(String name) {
+      return new Purpose(name, 1, true);
+    }
+  }
 
   /** Returns a claim that holds nothing yet. */
   Claim claim(Purpose purpose);

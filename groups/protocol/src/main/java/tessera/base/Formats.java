@@ -30,6 +30,12 @@ public final class Formats {
   /** The directory records each server's kept copies, and backups hold them. */
   public static final int RECORDED_COPIES = 12;
 
+  /** A kept copy is duplicated on other servers, and stores its name. */
+  public static final int DUPLICATED_COPIES = 12;
+
+  /** The directory knows the servers' heaps, and moves boards off one that is full. */
+  public static final int HEAP_PLACEMENT = 12;
+
   /** A board gets its retention while it is founded. */
   public static final int FOUNDING_RETENTION = 12;
 
@@ -38,6 +44,15 @@ public final class Formats {
 
   /** The outcome of an edit with relative versions has a fingerprint that can leave them out. */
   public static final int SPLIT_FINGERPRINTS = 12;
+
+  /** A board keeps the outcomes that a loss has renumbered, and gives any app the new numbers. */
+  public static final int RENUMBERED_EDITS = 12;
+
+  /** A board that is being deleted hands its moves' outcomes to their other boards. */
+  public static final int OUTCOME_HANDOVER = 12;
+
+  /** A voter says that a move is settled, instead of having it aborted. */
+  public static final int SETTLED_VOTES = 12;
 
   /** A berth plan says "held" instead of "full" if its holds may free the room. */
   public static final int ROOM_OF_HOLDS = 12;
@@ -78,6 +93,9 @@ public final class Formats {
   /** A lane stores the number of its newest history file, and a history its replaced edits. */
   public static final int HISTORY_SUCCESSION = 12;
 
+  /** A full disk's log lists a ledger's frames, and moves them one by one. */
+  public static final int MOVED_FRAMES = 12;
+
   /** A restore can upload a board's history. */
   public static final int RESTORED_HISTORY = 12;
 
@@ -86,6 +104,12 @@ public final class Formats {
 
   /** A feed's subscriber can pause it, and its source says that it is behind or delayed. */
   public static final int FEED_PROGRESS = 12;
+
+  /** An unedited board redoes the edits of its kept copies. */
+  public static final int REDONE_EDITS = 12;
+
+  /** A board can skip the numbers of an era that an adoption has set aside. */
+  public static final int SKIPPED_SEQS = 12;
 
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;

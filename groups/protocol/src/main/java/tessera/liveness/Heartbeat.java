@@ -22,7 +22,7 @@ record Heartbeat(
     boolean diskStalled,
     boolean hasRoom,
     long load,
-    boolean isSlow,
+    Pace pace,
     boolean complains,
     long headroom) {
 
@@ -38,7 +38,15 @@ record Heartbeat(
     PROBE
   }
 
+  /** Whether the sender should be spared work, and why. Format 11 reads this as a flag. */
+  enum Pace {
+    NORMAL,
+    SLOW,
+    STOPPING
+  }
+
   private static final Kind[] KINDS = Kind.values();
+  private static final Pace[] PACES = Pace.values();
 
   static Heartbeat read(byte[] signal) {
     var in = new Decoder(signal);
@@ -51,7 +59,7 @@ record Heartbeat(
         in.flag(),
         in.flag(),
         in.number(),
-        in.flag(),
+        in.choice(PACES),
         in.flag(),
         in.number());
   }
@@ -66,7 +74,7 @@ record Heartbeat(
         .flag(diskStalled)
         .flag(hasRoom)
         .number(load)
-        .flag(isSlow)
+        .choice(pace)
         .flag(complains)
         .number(headroom)
         .toBytes();

@@ -50,6 +50,9 @@ public interface Liveness {
    */
   boolean isSlow(ServerId server);
 
+  /** Returns whether another server is slow because it is about to stop. Format 11 need not say. */
+  boolean isStopping(ServerId server);
+
   /**
    * Returns whether this server is slow because it is overloaded, so that even responses reach it
    * late.
@@ -103,6 +106,11 @@ public interface Liveness {
 
   /** Estimates the wall clock of a server that may have failed since. */
   default OptionalLong lastWallMillis(ServerId server) {
+    return wallMillis(server);
+  }
+
+  /** Estimates what that clock would show if it had not been set since it was first heard. */
+  default OptionalLong steadyWallMillis(ServerId server) {
     return wallMillis(server);
   }
 

@@ -10,7 +10,8 @@ final class ContentCursor {
   static final int MAX_FRAMES = 256;
 
   /**
-   * Some frames of the checkpoint as one payload, or else some records.
+   * Some frames of the checkpoint as one payload, or else some records. They are in the order of
+   * the log.
    *
    * @param cost its size, with a minimum for each frame
    */
@@ -48,7 +49,9 @@ final class ContentCursor {
     long cost = 0;
     if (nextFrame < checkpoint.length) {
       int end = nextFrame;
-      while (end < checkpoint.length && cost < stepBytes) {
+      while (end < checkpoint.length
+          && cost < stepBytes
+          && (end == nextFrame || FrameLocation.isBefore(checkpoint[end - 1], checkpoint[end]))) {
         cost += costOf(checkpoint[end++]);
       }
       return new Step(true, List.of(Arrays.copyOfRange(checkpoint, nextFrame, end)), cost);
@@ -56,6 +59,9 @@ final class ContentCursor {
     var records = new ArrayList<long[]>();
     for (long index = nextIndex; contents.records().has(index) && cost < stepBytes; index++) {
       long[] places = contents.records().placesOf(index);
+      if (cost > 0 && FrameLocation.isBefore(places[0], records.get(records.size() - 1)[0])) {
+        break;
+      }
       records.add(places);
       for (long place : places) {
         cost += costOf(place);

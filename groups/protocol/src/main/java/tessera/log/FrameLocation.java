@@ -27,6 +27,11 @@ final class FrameLocation {
     return LogOffset.of(oldestSegment + ahead, offset);
   }
 
+  /** Compares two frames of one log. */
+  static boolean isBefore(long place, long other) {
+    return place - other < 0;
+  }
+
   static int length(long place) {
     return (int) place & ((1 << LENGTH_BITS) - 1);
   }

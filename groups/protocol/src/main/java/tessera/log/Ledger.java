@@ -108,8 +108,8 @@ public interface Ledger {
    * Rewrites the checkpoint and the records after it, over many turns, for an owner that is asked
    * for a checkpoint and cannot make one. Records may be appended meanwhile. The copy is given up
    * if a record is replaced, or at any checkpoint or piece of one. If a full disk has no room for
-   * it and for the others that need the oldest segment, or something cannot be read, it waits for
-   * the next call. A call while it runs does nothing.
+   * it and for the others that need the oldest segment, at most the frames in that segment move. If
+   * something cannot be read, it waits for the next call. A call while it runs does nothing.
    *
    * @param ifUnreadable is told of damage. The ledger then pins its segments, and with them the
    *     whole log, until the owner makes a checkpoint or erases it, or the disk is full. The copy
@@ -128,6 +128,14 @@ public interface Ledger {
    * of the server's namespace can do this.
    */
   void takeOver(Ledger source, byte[] state);
+
+  /**
+   * Writes the state and the places of the frames again, so that nothing depends on the record of a
+   * {@link #takeOver}. It does nothing before disk format 12, or if the ledger has no content.
+   *
+   * @return false if there is no room for that now
+   */
+  boolean repeatBase();
 
   /**
    * Atomically replaces the checkpoint and the records by those of a ledger of another log, and

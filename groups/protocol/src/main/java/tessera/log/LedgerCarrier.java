@@ -20,6 +20,16 @@ import tessera.log.ContentCursor.Step;
  * found them equal to the ledger. Nor does a full disk begin a copy that would free nothing.
  */
 final class LedgerCarrier {
+  /** What a full disk does with the ledgers that pin the oldest segment. */
+  enum Plan {
+    /** They fit together. */
+    COPY,
+    /** The disk was not full when they began to move, so it is not known whether they fit. */
+    COPY_WHILE_ROOM,
+    EVACUATE,
+    WAIT
+  }
+
   private final GroupCommitWriter writer;
   private final LogReader reader;
   private final int stepBytes;
@@ -28,12 +38,14 @@ final class LedgerCarrier {
   private final ArrayDeque<Copy> waiting = new ArrayDeque<>();
 
   private long costInFlight;
-  private boolean areCopiesInVain;
+  private final SegmentEvacuator evacuator;
+  private Plan plan = Plan.COPY;
 
   LedgerCarrier(GroupCommitWriter writer, LogReader reader, int stepBytes) {
     this.writer = writer;
     this.reader = reader;
     this.stepBytes = stepBytes;
+    this.evacuator = new SegmentEvacuator(writer, reader, stepBytes);
   }
 
   ContentCursor cursorOver(LedgerContents contents) {
@@ -44,9 +56,22 @@ final class LedgerCarrier {
     return new Copy(ledger, contents);
   }
 
-  /** Says whether the ledgers that pin the oldest segment are too large to be copied together. */
-  void setCopiesInVain(boolean inVain) {
-    areCopiesInVain = inVain;
+  void setPlan(Plan plan) {
+    this.plan = plan;
+  }
+
+  boolean evacuates() {
+    return plan == Plan.EVACUATE && writer.isDiskFull();
+  }
+
+  SegmentEvacuator evacuator() {
+    return evacuator;
+  }
+
+  private boolean mayWrite(long bytes) {
+    return writer.canAfford(bytes)
+        && (plan != Plan.COPY_WHILE_ROOM || writer.leavesRoomToEvacuate(bytes))
+        && !evacuates();
   }
 
   boolean isIdle() {
@@ -114,7 +139,7 @@ final class LedgerCarrier {
     void resume(Runnable ifUnreadable) {
       this.ifUnreadable = ifUnreadable;
       if (!isRunning
-          && !(areCopiesInVain && writer.isDiskFull())
+          && !(plan == Plan.WAIT && writer.isDiskFull())
           && writer.canAfford(remainingBytes())) {
         isRunning = true;
         waiting.add(this);
@@ -194,7 +219,7 @@ final class LedgerCarrier {
       }
       if (isCancelled
           || (isDamaged && !writer.isDiskFull())
-          || !writer.canAfford(FrameLocation.bytes(step.places()))) {
+          || !mayWrite(FrameLocation.bytes(step.places()))) {
         isRunning = false;
       } else {
         write(step.limitedTo(read.size() + 1), read);
@@ -219,7 +244,10 @@ final class LedgerCarrier {
       if (!cursor.isAtEnd()) {
         Step step = cursor.peek();
         if (step.cost() < stepBytes && reader.isInMemory(step.payloads().get(0)[0])) {
-          write(step, reader.readNow(step.payloads()));
+          List<byte[]> read = reader.readWhatIsSound(step.payloads());
+          if (read.size() == step.payloads().size()) {
+            write(step, read);
+          }
         }
       }
     }

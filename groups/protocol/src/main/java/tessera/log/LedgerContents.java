@@ -3,8 +3,12 @@ package tessera.log;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Prefetch;
 
@@ -23,6 +27,24 @@ final class LedgerContents {
 
   private static final long NOTHING_LOST = -1;
 
+  /**
+   * What can be moved by itself: a record after the checkpoint, or one of the checkpoint's frames,
+   * which has the checkpoint's index. Items are numbered from the checkpoint's first frame.
+   */
+  static final class Item {
+    private final long index;
+    private final long[] places;
+
+    private Item(long index, long... places) {
+      this.index = index;
+      this.places = places;
+    }
+
+    long[] places() {
+      return places;
+    }
+  }
+
   private final RecordIndex records = new RecordIndex();
   private byte @Nullable [] state;
   private long @Nullable [] checkpoint;
@@ -37,6 +59,12 @@ final class LedgerContents {
 
   private boolean damaged;
   private long basePosition = LogOffset.NONE;
+
+  /** Where the {@link FrameList} is that the content depends on, if there is one. */
+  private long listPosition = LogOffset.NONE;
+
+  private boolean wasEverListed;
+  private long placesVersion = LogOffset.NONE;
   private long baseBytes;
   private long bytesAfterBase;
   private boolean inBase;
@@ -80,6 +108,8 @@ final class LedgerContents {
         basePosition = references.firstPosition();
         countInBase(checkpoint);
       }
+      case LISTED -> onListed(part, changePosition);
+      case MOVED, LOST_MOVE -> onMoved(part, changePosition);
       case END -> {
         inBase = false;
         adopted = null;
@@ -119,6 +149,115 @@ final class LedgerContents {
     }
   }
 
+  private void onListed(LedgerOperation part, long position) {
+    FrameList list = FrameList.decode(part.payload());
+    listPosition = position;
+    wasEverListed = true;
+    checkpoint = list.checkpoint();
+    checkpointIndex = part.index();
+    if (checkpoint != null) {
+      countInBase(checkpoint);
+    }
+    records.endAt(checkpointIndex);
+    long index = checkpointIndex;
+    for (long[] places : list.records()) {
+      records.put(++index, places);
+      bytesAfterBase += FrameLocation.bytes(places);
+    }
+  }
+
+  private void onMoved(LedgerOperation part, long position) {
+    if (!isListed()) {
+      return; // Its list was reclaimed after a later base.
+    }
+    placesVersion = position;
+    if (checkpoint != null && part.index() < checkpoint.length) {
+      int at = (int) part.index();
+      checkpoint =
+          Stream.of(
+                  Arrays.copyOf(checkpoint, at),
+                  part.places(),
+                  Arrays.copyOfRange(checkpoint, at + 1, checkpoint.length))
+              .flatMapToLong(Arrays::stream)
+              .toArray();
+      return;
+    }
+    long index = checkpointIndex + 1 + part.index() - checkpointFrames();
+    if (!records.has(index)) {
+      throw UnreadableLogException.impossible("a moved record");
+    }
+    records.move(index, part.places());
+  }
+
+  /** Returns the items whose frames pass the test, in order. */
+  List<Item> items(Predicate<long[]> isWanted) {
+    var items = new ArrayList<Item>();
+    for (int i = 0; checkpoint != null && i < checkpoint.length; i++) {
+      if (isWanted.test(new long[] {checkpoint[i]})) {
+        items.add(new Item(checkpointIndex, checkpoint[i]));
+      }
+    }
+    for (long index = checkpointIndex + 1; records.has(index); index++) {
+      if (isWanted.test(records.placesOf(index))) {
+        items.add(new Item(index, records.placesOf(index)));
+      }
+    }
+    return items;
+  }
+
+  /** Returns the item's number, or -1 if a list no longer has it in the same place. */
+  long numberOf(Item item) {
+    if (!isListed()) {
+      return -1;
+    }
+    if (item.index > checkpointIndex) {
+      boolean isThere =
+          records.has(item.index) && records.placesOf(item.index)[0] == item.places[0];
+      return isThere ? checkpointFrames() + item.index - checkpointIndex - 1 : -1;
+    }
+    for (int i = 0; checkpoint != null && i < checkpoint.length; i++) {
+      if (checkpoint[i] == item.places[0]) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  boolean isListed() {
+    return listPosition != LogOffset.NONE;
+  }
+
+  long listPosition() {
+    return listPosition;
+  }
+
+  /** Lets a listed base begin at its oldest frame. This visits all frames. */
+  void findBasePosition(long oldestSegment) {
+    if (isListed()) {
+      basePosition = listPosition;
+      for (Item item : items(places -> true)) {
+        basePosition =
+            Math.min(basePosition, FrameLocation.position(item.places[0], oldestSegment));
+      }
+    }
+  }
+
+  /**
+   * Drops all from the first listed item that is lost, and returns whether there is one. Listed
+   * records that have become history are dropped up to the last that is lost.
+   */
+  boolean endAtLostItem(Predicate<long[]> isLost) {
+    for (long index = checkpointIndex; wasEverListed && records.has(index); index--) {
+      if (isLost.test(records.placesOf(index))) {
+        records.startAt(index + 1);
+      }
+    }
+    if (isListed()) {
+      items(isLost).stream().findFirst().ifPresent(item -> firstLost = item.index);
+    }
+    return endAtLostPiece();
+  }
+
   /** Drops everything from the first lost piece of a copy on, and returns whether there is one. */
   boolean endAtLostPiece() {
     if (firstLost == NOTHING_LOST) {
@@ -138,6 +277,7 @@ final class LedgerContents {
   /** Adds another ledger's checkpoint and later records to the open base, where they lie. */
   void takeOver(LedgerContents source) {
     basePosition = source.basePosition;
+    listPosition = source.listPosition;
     checkpoint = source.checkpoint;
     checkpointIndex = source.checkpointIndex;
     if (checkpoint != null) {
@@ -175,6 +315,11 @@ final class LedgerContents {
   }
 
   private void openBase(long position) {
+    if (isListed()) {
+      records.dropUnordered(); // Those that become history are reclaimed from the first on.
+    }
+    listPosition = LogOffset.NONE;
+    placesVersion = position;
     state = null;
     checkpoint = null;
     checkpointIndex = 0;
@@ -223,7 +368,23 @@ final class LedgerContents {
   /** Counts the frames of the checkpoint, and one for each record after it. */
   long frames() {
     long later = records.isEmpty() ? 0 : records.last() - checkpointIndex;
-    return (checkpoint == null ? 0 : checkpoint.length) + later;
+    return checkpointFrames() + later;
+  }
+
+  private int checkpointFrames() {
+    return checkpoint == null ? 0 : checkpoint.length;
+  }
+
+  /** Writes a base that moves no frame, so that readers may go on where they are. */
+  void keepingPlaces(Runnable writeBase) {
+    long version = placesVersion;
+    writeBase.run();
+    placesVersion = version;
+  }
+
+  /** Returns a number that changes with any other base, and whenever a frame is moved. */
+  long placesVersion() {
+    return placesVersion;
   }
 
   /** Returns the size of the records that were appended since the latest base. */

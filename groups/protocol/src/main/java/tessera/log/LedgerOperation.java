@@ -50,11 +50,21 @@ record LedgerOperation(Kind kind, long index, long[] places, byte[] payload) {
      * Takes the place of a {@link #PIECE} of a copy that could not be read. Reading it fails, and
      * recovery treats it as the damage that it stands for.
      */
-    LOST_PIECE;
+    LOST_PIECE,
+    /** Gives its base a checkpoint and records that stay where they are ({@link FrameList}). */
+    LISTED,
+    /** Takes the place of the {@link LedgerContents.Item} whose number is its index. */
+    MOVED,
+    /** Is to {@link #MOVED} what {@link #LOST_PIECE} is to a piece. */
+    LOST_MOVE;
 
     /** Returns whether recovery needs the payload. Others are read from their frames on demand. */
     boolean hasPayloadInMemory() {
-      return this == STATE || this == CARRIED || this == REFERENCES;
+      return this == STATE || this == CARRIED || this == REFERENCES || this == LISTED;
+    }
+
+    boolean standsForDamage() {
+      return this == LOST_PIECE || this == LOST_MOVE;
     }
 
     boolean isPiece() {

@@ -60,7 +60,7 @@ public interface Log {
    * Returns whether the segments for a write of this size exist. Without them it could meet a full
    * disk, and hold up every later write. If they do not, the log tries to create them, and {@link
    * #afterRoom} tells when to ask again. The segments that are kept for moving large ledgers count
-   * only during such a move, or on a full disk.
+   * only during such a move, or on a full disk, and even then enough is left to free a segment.
    */
   boolean reserve(long bytes);
 

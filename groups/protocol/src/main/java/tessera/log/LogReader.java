@@ -96,13 +96,18 @@ final class LogReader {
     return bytes;
   }
 
-  List<byte[]> readNow(List<long[]> wanted) {
+  /** Reads synchronously. The result ends before the first damaged payload. */
+  List<byte[]> readWhatIsSound(List<long[]> wanted) {
     var read = new Read(wanted);
     for (Span span : read.onDisk) {
       span.bytes =
           disk.readNow(LogOffset.segment(span.start), LogOffset.offset(span.start), span.length());
     }
-    List<byte[]> payloads = read.payloads();
+    return read.payloads();
+  }
+
+  List<byte[]> readNow(List<long[]> wanted) {
+    List<byte[]> payloads = readWhatIsSound(wanted);
     if (payloads.size() < wanted.size()) {
       throw new UnreadableLogException("the disk gave different bytes for the same record twice");
     }
@@ -159,6 +164,7 @@ final class LogReader {
       Span span = spans.peekLast();
       if (span == null
           || !synced
+          || position < span.end
           || position - span.end > MAX_GAP_BYTES
           || span.length() > MAX_SPAN_BYTES) {
         span = new Span(position, synced);
@@ -187,7 +193,7 @@ final class LogReader {
           var frame = new LogFrame(span.bytes, (int) (position - span.start));
           if (!frame.isSound(checksum, position, span.length())
               || frame.length() != FrameLocation.length(place)
-              || frame.kind() == LedgerOperation.Kind.LOST_PIECE) {
+              || frame.kind().standsForDamage()) {
             onFailure(position);
             return payloads;
           }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -177,6 +178,7 @@ final class LogRecovery implements LogScanner.Listener {
   private int blindFlaws;
   private boolean headMissing;
   private boolean tornTail;
+  private boolean hasCopiedDamage;
   private final Map<Long, Set<Skipped>> skipped;
   private final boolean isSecondPass;
   private boolean hasFlawVanished;
@@ -205,6 +207,7 @@ final class LogRecovery implements LogScanner.Listener {
     if (frame.kind() == Kind.RECORD && horizon.add(LogOffset.segment(position))) {
       forgetWhatIsBeforeHorizon();
     }
+    hasCopiedDamage |= frame.kind().standsForDamage();
     if (frame.has(LogFrame.OPENS)) {
       abandonChange(); // A crash interrupted any change that is still open.
       if (frame.has(LogFrame.CLOSES)) {
@@ -302,6 +305,24 @@ final class LogRecovery implements LogScanner.Listener {
 
   boolean hasMetFlaw() {
     return flaws + blindFlaws > 0;
+  }
+
+  /**
+   * Cuts each listed ledger off before its first lost frame. A list makes a ledger whole, like any
+   * base, and only the end of the log shows which of its frames have not been moved since.
+   */
+  void checkListedFrames(LongPredicate isSound) {
+    boolean mayAnyBeLost = hasMetFlaw() || hasCopiedDamage;
+    long oldest = segments.stream().min(Long::compare).orElse(0L);
+    LongPredicate isInLog =
+        place -> segments.contains(LogOffset.segment(FrameLocation.position(place, oldest)));
+    for (Recovered ledger : ledgers.values()) {
+      LongPredicate isThere = mayAnyBeLost ? isSound : isInLog;
+      if (ledger.contents.endAtLostItem(places -> !Arrays.stream(places).allMatch(isThere))) {
+        flaws++;
+        ledger.flawed = true;
+      }
+    }
   }
 
   /** Reports what was found, and returns the ledgers, oldest base first. */

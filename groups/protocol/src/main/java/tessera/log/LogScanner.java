@@ -313,6 +313,20 @@ final class LogScanner {
     return spoiledAhead;
   }
 
+  /** Returns a test that reads the frame at a place, and says whether its payload is there. */
+  LongPredicate soundFrames(long salt) {
+    var checksum = new Checksum(salt);
+    return place -> isSound(place, checksum);
+  }
+
+  private boolean isSound(long place, Checksum checksum) {
+    long position = FrameLocation.position(place, oldestSegment());
+    var frame = new LogFrame(readIfThere(position, FrameLocation.length(place)), 0);
+    return frame.isSound(checksum, position, frame.bytes().length)
+        && frame.length() == FrameLocation.length(place)
+        && !frame.kind().standsForDamage();
+  }
+
   /** Returns a position after which nothing is lost. */
   long flawsEnd() {
     return flawsEnd;

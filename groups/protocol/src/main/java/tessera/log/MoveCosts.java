@@ -26,6 +26,10 @@ final class MoveCosts {
 
   private final TreeMap<Long, Long> bytesBySegment = new TreeMap<>();
 
+  private long liveBytes;
+  private long listBytes;
+  private long largestBaseBytes;
+
   MoveCosts(int segmentBytes, int batchBytes, int sectorBytes) {
     this.segmentBytes = segmentBytes;
     this.batchBytes = Math.min(batchBytes, segmentBytes / 4);
@@ -36,12 +40,32 @@ final class MoveCosts {
 
   /** Adds a ledger that has only a state. Those share their batches. */
   void addState(long segment, long bytes) {
+    liveBytes += bytes;
     add(segment, bytes + bytes * batchOverheadBytes / batchBytes);
   }
 
   /** Adds a ledger that is rewritten as a whole. */
   void addWhole(long segment, long bytes, long frames) {
+    liveBytes += bytes;
+    listBytes += frames * FrameReferences.USUAL_BYTES;
     add(segment, ofCopy(bytes, frames) + batchOverheadBytes);
+  }
+
+  /** Adds the size that a ledger would have after a checkpoint. */
+  void addBase(long bytes) {
+    largestBaseBytes = Math.max(largestBaseBytes, bytes);
+  }
+
+  long largestBaseBytes() {
+    return largestBaseBytes;
+  }
+
+  /**
+   * Returns the room with which the {@link SegmentEvacuator} can free every segment: the frames of
+   * one, and all that a round of moves can add to the ledgers.
+   */
+  long evacuationBytes() {
+    return Math.min(segmentBytes, liveBytes) + totalBytes() - liveBytes + listBytes;
   }
 
   /** Adds a ledger whose parts will move one by one. At worst they lie next to each other. */

@@ -8,7 +8,7 @@ import tessera.base.Prefetch;
 
 /**
  * Maps the indexes of one ledger's consecutive records to their frame locations. Records with
- * higher indexes are later in the log.
+ * higher indexes are later in the log, unless some after the checkpoint have been moved.
  *
  * <p>The locations are kept in small chunks. A single array would be copied whenever it grew, first
  * by this class and then by the garbage collector.
@@ -69,11 +69,34 @@ final class RecordIndex {
     lastChunk[slotOf(index)] = places[0];
     size++;
     if (places.length > 1) {
-      if (split == null) {
-        split = new TreeMap<>();
-      }
-      split.put(index, places);
+      putSplit(index, places);
     }
+  }
+
+  private void putSplit(long index, long[] places) {
+    if (split == null) {
+      split = new TreeMap<>();
+    }
+    split.put(index, places);
+  }
+
+  /** Gives a record other frames. */
+  void move(long index, long[] places) {
+    chunks.get(chunkOf(index))[slotOf(index)] = places[0];
+    if (places.length > 1) {
+      putSplit(index, places);
+    } else if (split != null) {
+      split.remove(index);
+    }
+  }
+
+  /** Drops records from the first on, until those that are left are in the order of the log. */
+  void dropUnordered() {
+    long kept = last();
+    while (kept > first && FrameLocation.isBefore(firstPlaceOf(kept - 1), firstPlaceOf(kept))) {
+      kept--;
+    }
+    startAt(kept);
   }
 
   /** Drops the records after this index, or all records if this index is not among them. */
@@ -101,6 +124,11 @@ final class RecordIndex {
         && LogOffset.segment(FrameLocation.position(firstPlaceOf(kept), oldest)) < segment) {
       kept++;
     }
+    startAt(kept);
+  }
+
+  /** Drops the records before this index, or all records if this index is not among them. */
+  void startAt(long kept) {
     if (!has(kept)) {
       clear();
     } else if (kept > first) {

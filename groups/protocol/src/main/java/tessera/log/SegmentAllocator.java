@@ -2,6 +2,7 @@ package tessera.log;
 
 import static tessera.base.Invariants.invariant;
 
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.runtime.Clock;
@@ -23,6 +24,7 @@ final class SegmentAllocator {
   private final byte[] trailer;
   private final LogSettings settings;
   private final MoveSurvey survey;
+  private final BooleanSupplier mayEvacuate;
   private final Runnable onCreationEnded;
   private final Clock clock;
   private final Clock.Timer retry;
@@ -35,6 +37,8 @@ final class SegmentAllocator {
   private long heldSegments;
 
   private long allMovesBytes;
+  private long evacuationBytes;
+  private long shrinkingBytes;
   private boolean isReserveStale;
   private boolean isMoving;
 
@@ -57,6 +61,7 @@ final class SegmentAllocator {
       LogTail tail,
       LogSettings settings,
       MoveSurvey survey,
+      BooleanSupplier mayEvacuate,
       Runnable onCreationEnded,
       Clock clock) {
     this.disk = disk;
@@ -66,6 +71,7 @@ final class SegmentAllocator {
     this.spareSegments = settings.spareSegments();
     this.heldSegments = spareSegments;
     this.survey = survey;
+    this.mayEvacuate = mayEvacuate;
     this.onCreationEnded = onCreationEnded;
     this.clock = clock;
     this.retry = clock.timer(this::onRetry);
@@ -109,9 +115,14 @@ final class SegmentAllocator {
     allMovesBytes = costs.totalBytes();
     // Rounding takes one segment, and another may be used up before a creation fails. Half of one
     // is left for view changes.
-    long wanted = (costs.neededBytes(oldest) + segmentBytes / 2) / segmentBytes + 2;
+    long neededBytes = costs.neededBytes(oldest);
+    long wanted = (neededBytes + segmentBytes / 2) / segmentBytes + 2;
     long most = settings.budgetBytes() / segmentBytes / BUDGET_PER_RESERVE;
     spareSegments = Math.max(settings.spareSegments(), Math.min(wanted, most));
+    // A complete reserve holds up no write.
+    long usableBytes = mayEvacuate.getAsBoolean() ? (spareSegments - 1) * segmentBytes : 0;
+    evacuationBytes = Math.min(Math.min(neededBytes, costs.evacuationBytes()), usableBytes);
+    shrinkingBytes = Math.min(evacuationBytes + costs.largestBaseBytes(), usableBytes);
     checkForRoom();
   }
 
@@ -140,9 +151,39 @@ final class SegmentAllocator {
     isMoving = false;
   }
 
-  /** Returns how much of the reserve a large write must leave. A full disk has no other room. */
-  long keptBytes() {
-    return isMoving || full ? 0 : (spareSegments - settings.spareSegments()) * segmentBytes;
+  /** Returns the least room with which every segment can be freed, or 0 in an earlier format. */
+  long evacuationBytes() {
+    return evacuationBytes;
+  }
+
+  /** Returns whether the disk format has a {@link FrameList}. */
+  boolean mayListFrames() {
+    return mayEvacuate.getAsBoolean();
+  }
+
+  /** Returns whether evacuating all segments in turn is sure to gain room. */
+  boolean wouldEvacuationGain() {
+    return mayEvacuate.getAsBoolean() && (reached - oldest) * segmentBytes > allMovesBytes;
+  }
+
+  /**
+   * Returns how much of the reserve a large write at this position must leave. A full disk has no
+   * other room, so it keeps only enough to shrink one ledger and to free what that gains.
+   */
+  long keptBytes(long position) {
+    if (isMoving) {
+      return keptByMovesBytes(position);
+    }
+    long grownBytes = (spareSegments - settings.spareSegments()) * segmentBytes;
+    return Math.max(shrinkingBytes, full ? 0 : grownBytes);
+  }
+
+  /**
+   * Works like {@link #keptBytes} for a checkpoint or a snapshot that moves its ledger. A crash can
+   * turn it into garbage, so it takes the room for evacuations only if those cannot help.
+   */
+  long keptByMovesBytes(long position) {
+    return wouldEvacuationGain() && roomAfter(position) >= evacuationBytes ? evacuationBytes : 0;
   }
 
   /**

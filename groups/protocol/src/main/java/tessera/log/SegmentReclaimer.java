@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import tessera.base.Counter;
 import tessera.base.Metrics;
+import tessera.log.LedgerCarrier.Plan;
 import tessera.runtime.Clock;
 
 /**
@@ -137,7 +138,7 @@ final class SegmentReclaimer {
         moveSome(oldest);
       }
       if (segments.isFull()) {
-        shrinkIfStuck();
+        segments.lendReserveTo(this::shrinkIfStuck);
       }
     }
   }
@@ -193,7 +194,7 @@ final class SegmentReclaimer {
       }
       round.addAll(pins.pinning(oldest));
       nextRoundNanos = clock.nanos() + settings.retryNanos();
-      carrier.setCopiesInVain(segments.isFull() && !doCopiesFit());
+      carrier.setPlan(plan());
     }
     if (writer.backlogBytes() > settings.backlogBytes() / 2) {
       return; // The next sync wakes the reclaimer.
@@ -216,6 +217,15 @@ final class SegmentReclaimer {
     wake();
   }
 
+  private Plan plan() {
+    if (!segments.isFull()) {
+      return segments.evacuationBytes() > 0 ? Plan.COPY_WHILE_ROOM : Plan.COPY;
+    } else if (doCopiesFit()) {
+      return Plan.COPY;
+    }
+    return segments.wouldEvacuationGain() ? Plan.EVACUATE : Plan.WAIT;
+  }
+
   private boolean doCopiesFit() {
     return writer.canAffordCopies(
         round.stream().mapToLong(StoredLedger::bytesToCopy).sum(),
@@ -225,7 +235,7 @@ final class SegmentReclaimer {
   private void move(StoredLedger ledger) {
     if ((segments.isFull() || segments.isRetrying()) && ledger.shrink()) {
       moves.increment();
-    } else if (writer.canAfford(ledger.bytesToMove())) {
+    } else if (carrier.evacuates() || writer.canAfford(ledger.bytesToMove())) {
       moves.increment();
       ledger.moveForward();
     }

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;
 import tessera.base.ActiveFormat;
 import tessera.base.Build;
+import tessera.base.Formats;
 import tessera.base.Metrics;
 import tessera.log.LogRecovery.Recovered;
 import tessera.runtime.Clock;
@@ -65,7 +66,15 @@ public final class SegmentedLog implements Log {
             inOrder,
             pins,
             () -> new MoveCosts(tail.segmentBytes(), settings.batchBytes(), disk.writeUnitBytes()));
-    segments = new SegmentAllocator(disk, tail, settings, survey, this::wakeReclaimer, clock);
+    segments =
+        new SegmentAllocator(
+            disk,
+            tail,
+            settings,
+            survey,
+            () -> format() >= Formats.MOVED_FRAMES,
+            this::wakeReclaimer,
+            clock);
     writer =
         new GroupCommitWriter(
             disk,
@@ -135,6 +144,7 @@ public final class SegmentedLog implements Log {
       disk.write(LogOffset.segment(sector), offset, zeros, () -> {});
     }
     var log = new SegmentedLog(disk, tail, scanner.lastFormat(), settings, clock, metrics);
+    recovery.checkListedFrames(scanner.soundFrames(tail.salt()));
     List<Recovered> recovered = recovery.finish(metrics);
     if (log.needsImage(recovered, recovery.hasMetFlaw(), scanner, tail)) {
       log.keepImage(tail.position(), scanner.syncedBatches());
@@ -302,7 +312,8 @@ public final class SegmentedLog implements Log {
   public boolean reserveForMove(long bytes) {
     // Copies may have left only the half segment for view changes. This write makes a copy
     // needless, and may be all that can still free a segment, so it may take half of that.
-    return writer.reserve(bytes, segments.isFull() ? -segments.segmentBytes() / 4 : 0);
+    long borrowedBytes = segments.isFull() ? segments.segmentBytes() / 4 : 0;
+    return writer.reserve(bytes, segments.keptByMovesBytes(writer.end()) - borrowedBytes);
   }
 
   @Override

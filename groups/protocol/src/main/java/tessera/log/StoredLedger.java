@@ -16,6 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.base.Prefetch;
+import tessera.log.LedgerContents.Item;
 import tessera.log.LedgerOperation.Kind;
 import tessera.log.Log.Namespace;
 
@@ -192,6 +193,9 @@ final class StoredLedger implements Ledger {
   public void onDivisionWanted(Runnable divider) {
     checkpointer = divider;
     isDivisible = true;
+    if (contents.isListed()) {
+      updatePin();
+    }
   }
 
   @Override
@@ -208,9 +212,58 @@ final class StoredLedger implements Ledger {
   public void carryForward(Runnable ifUnreadable) {
     if (!needsCheckpointToMove()) {
       writeBareBase(state(), wasDamaged());
-      return;
+    } else if (carrier.evacuates()) {
+      evacuate(ifUnreadable);
+    } else {
+      copy().resume(ifUnreadable);
     }
-    copy().resume(ifUnreadable);
+  }
+
+  /** Moves the frames that are in the oldest segment. The ledger must have some content. */
+  void evacuate(Runnable ifUnreadable) {
+    carrier.evacuator().evacuate(this, ifUnreadable);
+  }
+
+  /**
+   * Makes sure that the frames are listed after the oldest segment, and returns the items that
+   * begin in it. It returns none if there is no room for the list.
+   */
+  List<Item> listForEvacuation() {
+    long oldest = segments.oldest();
+    if (!pins.isPinning(this, oldest)) {
+      return List.of();
+    }
+    if (LogOffset.segment(contents.listPosition()) <= oldest) {
+      if (!writer.canAffordEvacuation(contents.frames() * FrameReferences.USUAL_BYTES)) {
+        return List.of();
+      }
+      writeList();
+    }
+    updatePin(); // The records that were left to be moved may have been replaced.
+    return contents.items(
+        places -> LogOffset.segment(FrameLocation.position(places[0], oldest)) == oldest);
+  }
+
+  private void writeList() {
+    byte[] list = FrameList.of(contents).encode(segments.oldest());
+    long index = contents.checkpointIndex();
+    openBase(Kind.REBASE, state(), wasDamaged());
+    write(Kind.LISTED, 0, index, list);
+    closeBase();
+  }
+
+  boolean has(Item item) {
+    return contents.numberOf(item) >= 0;
+  }
+
+  /** Writes an item again, unless it is gone. Its payload is null if it could not be read. */
+  void move(Item item, byte @Nullable [] payload) {
+    long number = contents.numberOf(item);
+    if (number >= 0) {
+      cancelCopy();
+      Kind kind = payload == null ? Kind.LOST_MOVE : Kind.MOVED;
+      write(kind, OPENS | CLOSES, number, payload == null ? NO_PAYLOAD : payload);
+    }
   }
 
   private LedgerCarrier.Copy copy() {
@@ -260,6 +313,18 @@ final class StoredLedger implements Ledger {
   }
 
   @Override
+  public boolean repeatBase() {
+    if (!needsCheckpointToMove() || !segments.mayListFrames()) {
+      return true;
+    }
+    if (!writer.reserve(contents.frames() * FrameReferences.USUAL_BYTES)) {
+      return false;
+    }
+    contents.keepingPlaces(this::writeList);
+    return true;
+  }
+
+  @Override
   public void copyFrom(Ledger source) {
     var checkpoints = new ArrayList<byte[]>();
     var records = new ArrayList<byte[]>();
@@ -277,7 +342,7 @@ final class StoredLedger implements Ledger {
 
   @Override
   public long extentsVersion() {
-    return contents.basePosition();
+    return contents.placesVersion();
   }
 
   @Override
@@ -400,18 +465,21 @@ final class StoredLedger implements Ledger {
 
   /** Records how this recovery resolved a flaw, so that later recoveries reach the same result. */
   void recordDamage(long lastChangeKept) {
-    if (needsCheckpointToMove()) {
-      write(Kind.RESUME, OPENS | CLOSES, lastChangeKept, NO_PAYLOAD);
-    } else {
+    if (!needsCheckpointToMove()) {
       writeBareBase(state(), true);
+    } else if (contents.isListed()) {
+      writeList();
+    } else {
+      write(Kind.RESUME, OPENS | CLOSES, lastChangeKept, NO_PAYLOAD);
     }
   }
 
   void updatePin() {
+    contents.findBasePosition(segments.oldest());
     if (needsCheckpointToMove() || state() != null || wasDamaged()) {
       // A ledger whose base was lost pins the evidence of the loss until its damage is recorded.
       long base = contents.basePosition();
-      pins.pin(this, base == LogOffset.NONE ? 0 : LogOffset.segment(base), contents.baseBytes());
+      pins.pin(this, base == LogOffset.NONE ? 0 : LogOffset.segment(base), baseBytes());
     } else {
       pins.unpin(this);
     }
@@ -444,8 +512,9 @@ final class StoredLedger implements Ledger {
     return contents.basePosition();
   }
 
+  /** No checkpoint ever replaces the records of a ledger that is divided, so they count too. */
   long baseBytes() {
-    return contents.baseBytes();
+    return contents.baseBytes() + (isDivisible ? contents.bytesAfterBase() : 0);
   }
 
   /** Returns roughly how much {@link #moveForward} would write. */
@@ -471,6 +540,8 @@ final class StoredLedger implements Ledger {
     } else if (isDivisible) {
       costs.addParts(segment, baseBytes(), contents.frames());
     } else {
+      long[] checkpoint = contents.checkpoint();
+      costs.addBase(checkpoint == null ? 0 : FrameLocation.bytes(checkpoint));
       costs.addWhole(segment, baseBytes() + contents.bytesAfterBase(), contents.frames());
     }
   }

@@ -6,6 +6,14 @@ import tessera.base.MalformedException;
 
 /** What servers send each other to copy journals. */
 sealed interface JournalMessage {
+  /**
+   * No journal has this id. An {@link Append} to it asks whether the receiver has copies left to
+   * make, and {@link Holds} answers with a length of 0 if it has none. So does an earlier release.
+   */
+  long COPIES_LEFT = 0;
+
+  long journal();
+
   void write(Encoder out);
 
   static JournalMessage read(Decoder in) {

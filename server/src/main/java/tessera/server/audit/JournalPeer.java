@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.link.Links;
@@ -25,6 +27,8 @@ final class JournalPeer {
   private final Queue<byte[]> outbox = new ArrayDeque<>();
   private final Map<Long, Long> held = new HashMap<>();
   private final Set<Long> toOffer = new LinkedHashSet<>();
+  private final Set<Long> unreadable = new HashSet<>();
+  private @Nullable Map<Long, Long> lengthsWhenAsked;
   private long offeredNanos = Clock.NEVER;
 
   JournalPeer(ServerId server, LocalJournals journals, Links links, Clock clock) {
@@ -36,6 +40,26 @@ final class JournalPeer {
   /** Returns how many bytes of a journal the peer has confirmed, or -1 if it was never asked. */
   long heldOf(long journal) {
     return held.getOrDefault(journal, UNKNOWN);
+  }
+
+  /** Whether the peer may lack some of these first bytes of a journal, which can be read here. */
+  boolean isOwed(long journal, long length) {
+    return heldOf(journal) < length && !unreadable.contains(journal);
+  }
+
+  /** A peer with a new disk waits only for the records that existed at its first question. */
+  Map<Long, Long> lengthsWhenAsked(Map<Long, Long> now) {
+    if (lengthsWhenAsked == null) {
+      lengthsWhenAsked = now;
+    }
+    return lengthsWhenAsked;
+  }
+
+  /** Questions do not pile up for a peer that is out of reach. */
+  void askForCopiesLeft() {
+    if (outbox.isEmpty()) {
+      send(new JournalMessage.Append(JournalMessage.COPIES_LEFT, 0, new byte[0]));
+    }
   }
 
   /** Whether the peer has left an offer unanswered for long. */
@@ -67,6 +91,7 @@ final class JournalPeer {
   /** Forgets the unanswered offer too, because a new session has discarded it. */
   void onSession() {
     forgetHoldings();
+    lengthsWhenAsked = null;
     outbox.clear();
     offeredNanos = Clock.NEVER;
   }
@@ -93,7 +118,14 @@ final class JournalPeer {
             journal,
             from,
             CHUNK_BYTES,
-            bytes -> send(new JournalMessage.Append(journal, from, bytes)));
+            bytes -> {
+              if (bytes.length == 0) {
+                unreadable.add(journal);
+              } else {
+                unreadable.remove(journal);
+              }
+              send(new JournalMessage.Append(journal, from, bytes));
+            });
       }
     }
   }

@@ -1,6 +1,7 @@
 package tessera.server.audit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,11 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.control.AuditCopies;
 import tessera.directory.ServerEntry;
 import tessera.link.Links;
 import tessera.runtime.Clock;
@@ -22,7 +26,7 @@ import tessera.runtime.Clock;
  * same, so a lost copy is replaced even if the journal's author is gone. A copy is never deleted,
  * and nothing is sent while the journals and the servers stay the same.
  */
-final class JournalReplicator implements Links.Receiver {
+final class JournalReplicator implements Links.Receiver, AuditCopies {
   static final int COPIES = 2;
 
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
@@ -31,12 +35,17 @@ final class JournalReplicator implements Links.Receiver {
    * The other servers, as the directory and the failure detector see them.
    *
    * @param isAlone whether this server is all of the directory, as a sole survivor is
+   * @param isListedAsDown whether the directory has yet to hear that this server is back
+   * @param monitor has the failure detector watch a server, until that is released
    */
   record Fleet(
       Supplier<CopyPlacement> placement,
       Predicate<ServerId> isSuspected,
       BooleanSupplier isAlone,
-      BooleanSupplier isAnyDiskFull) {}
+      BooleanSupplier isAnyDiskFull,
+      BooleanSupplier isListedAsDown,
+      Consumer<ServerId> monitor,
+      Consumer<ServerId> release) {}
 
   /** Is told how many bytes of this server's own journal are synced. */
   interface Progress {
@@ -56,7 +65,9 @@ final class JournalReplicator implements Links.Receiver {
   /** The journals of which one of the chosen servers may lack a part. */
   private final Set<Long> unsettled = new LinkedHashSet<>();
 
+  private final JournalRefill refill;
   private CopyPlacement placement;
+  private boolean isOpen;
 
   JournalReplicator(
       LocalJournals journals,
@@ -73,9 +84,14 @@ final class JournalReplicator implements Links.Receiver {
     this.progress = progress;
     this.timer = clock.timer(this::reviewUnsettled);
     this.placement = fleet.placement().get();
+    this.refill = new JournalRefill(fleet, server -> peerOf(server).askForCopiesLeft(), clock);
     links.register(Links.Protocol.AUDIT, this);
     store.onDamage(this::askAgainFor);
-    store.open(() -> unsettled.addAll(store.journals()));
+    store.open(
+        () -> {
+          isOpen = true;
+          unsettled.addAll(store.journals());
+        });
     timer.setAfter(REVIEW_NANOS);
   }
 
@@ -122,7 +138,9 @@ final class JournalReplicator implements Links.Receiver {
   public void onMessage(Member from, int stream, Decoder in) {
     JournalMessage message = JournalMessage.read(in);
     JournalPeer peer = peerOf(from.server());
-    if (message instanceof JournalMessage.Append append) {
+    if (message.journal() == JournalMessage.COPIES_LEFT) {
+      onCopiesLeft(from.server(), message);
+    } else if (message instanceof JournalMessage.Append append) {
       long journal = append.journal();
       store.append(
           journal,
@@ -142,6 +160,76 @@ final class JournalReplicator implements Links.Receiver {
       }
       peer.offerNext();
     }
+  }
+
+  private void onCopiesLeft(ServerId from, JournalMessage message) {
+    if (message instanceof JournalMessage.Append) {
+      JournalPeer peer = peerOf(from);
+      boolean isDone = isOpen && areCopied(peer.lengthsWhenAsked(lengths()), from::equals);
+      peer.send(new JournalMessage.Holds(JournalMessage.COPIES_LEFT, isDone ? 0 : 1));
+    } else if (message.equals(new JournalMessage.Holds(JournalMessage.COPIES_LEFT, 0))) {
+      refill.onFinished(from);
+    }
+  }
+
+  @Override
+  public boolean areRefilled(Runnable onRefilled) {
+    return refill.isDone(onRefilled);
+  }
+
+  @Override
+  public boolean arePassedOn() {
+    Map<Long, Long> lengths = lengths();
+    return isOpen
+        && !isCutOff()
+        && areCopied(lengths, server -> false)
+        && lengths.entrySet().stream().noneMatch(it -> isOnlyHere(it.getKey(), it.getValue()));
+  }
+
+  /** A silent server is passed over for the next one, but all of them may be silent. */
+  private boolean isOnlyHere(long journal, long length) {
+    return length > 0
+        && isPassedOnFromHere(journal)
+        && !placement.candidates().isEmpty()
+        && placement.candidates().stream().allMatch(it -> peerOf(it.id()).isOwed(journal, length));
+  }
+
+  private Map<Long, Long> lengths() {
+    return Stream.concat(store.journals().stream(), Stream.of(journals.own()))
+        .distinct()
+        .collect(toMap(journal -> journal, journals::lengthOf));
+  }
+
+  /**
+   * Whether so much of each journal is on the servers that {@link #review} chooses.
+   *
+   * @param isAwaited the servers that count even while they are slow to take their copies
+   */
+  private boolean areCopied(Map<Long, Long> lengths, Predicate<ServerId> isAwaited) {
+    updatePlacement();
+    for (Map.Entry<Long, Long> entry : lengths.entrySet()) {
+      long journal = entry.getKey();
+      long length = Math.min(entry.getValue(), journals.lengthOf(journal));
+      if (length > 0
+          && isPassedOnFromHere(journal)
+          && placement.rankedFor(journal).stream()
+              .filter(server -> isAwaited.test(server) || counts(server, journal, length))
+              .limit(COPIES)
+              .anyMatch(server -> peerOf(server).isOwed(journal, length))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isPassedOnFromHere(long journal) {
+    return journal == journals.own() || placement.passesOnCopies();
+  }
+
+  /** Whether the server has so much of the journal, or can be expected to take it. */
+  private boolean counts(ServerId server, long journal, long length) {
+    JournalPeer peer = peerOf(server);
+    return peer.heldOf(journal) >= length || !(fleet.isSuspected().test(server) || peer.isSilent());
   }
 
   /**
@@ -175,7 +263,7 @@ final class JournalReplicator implements Links.Receiver {
   private void review(long journal) {
     long length = journals.lengthOf(journal);
     unsettled.remove(journal);
-    if (length == 0 || (journal != journals.own() && !placement.passesOnCopies())) {
+    if (length == 0 || !isPassedOnFromHere(journal)) {
       return;
     }
     int chosen = 0;
@@ -183,17 +271,15 @@ final class JournalReplicator implements Links.Receiver {
     long secondLongestCopy = 0;
     for (ServerId server : placement.rankedFor(journal)) {
       JournalPeer peer = peerOf(server);
-      boolean lacks = peer.heldOf(journal) < length;
-      boolean isSuspected = fleet.isSuspected().test(server);
-      if (lacks) {
+      if (peer.heldOf(journal) < length) {
         unsettled.add(journal);
-        if (!isSuspected) {
+        if (!fleet.isSuspected().test(server)) {
           peer.offer(journal);
         }
       }
       secondLongestCopy = Math.max(secondLongestCopy, Math.min(longestCopy, peer.heldOf(journal)));
       longestCopy = Math.max(longestCopy, peer.heldOf(journal));
-      if (!(lacks && (isSuspected || peer.isSilent())) && ++chosen == COPIES) {
+      if (counts(server, journal, length) && ++chosen == COPIES) {
         break;
       }
     }

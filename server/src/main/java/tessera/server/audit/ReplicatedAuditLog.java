@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.server.audit.AuditEntry.DONE;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -15,20 +13,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.base.Member;
-import tessera.base.ServerId;
-import tessera.group.GroupNode;
-import tessera.io.FileGuard;
-import tessera.io.FileSync;
+import tessera.control.AuditCopies;
 import tessera.link.Links;
-import tessera.liveness.Liveness.Verdict;
-import tessera.node.Node;
 import tessera.runtime.Clock;
 import tessera.server.audit.AdminAction.Minimum;
 
@@ -156,27 +147,8 @@ public final class ReplicatedAuditLog implements AuditLog {
     new EarlierSpending(self, store, clock).chargeTo(rations);
   }
 
-  /** Opens the audit log in a node's data folder. It must be called on the protocol thread. */
-  public static AuditLog open(Node node, Path folder, FileSync sync, Executor protocolThread) {
-    GroupNode stack = node.stack();
-    ServerId name = node.self().server();
-    Executor fileThread =
-        Executors.newSingleThreadExecutor(new DefaultThreadFactory("audit", true));
-    var files = new JournalFiles(folder, folder.resolve("audit.reserve"), sync);
-    var unused = FileGuard.start("audit-guard", files::putBack);
-    var store = new JournalStore(files, fileThread, protocolThread, stack.clock());
-    var fleet =
-        new JournalReplicator.Fleet(
-            () -> CopyPlacement.among(node.directory().positions(), name),
-            server -> isDown(stack.liveness().verdict(server)),
-            () -> node.directory().roster().servers().equals(List.of(name)),
-            () ->
-                !node.directory().positions().stream().allMatch(it -> it.hasRoom() || it.isDown()));
-    return new ReplicatedAuditLog(node.self(), store, fleet, stack.links(), stack.clock());
-  }
-
-  private static boolean isDown(Verdict verdict) {
-    return verdict == Verdict.SUSPECTED || verdict == Verdict.GONE;
+  AuditCopies copies() {
+    return replicator;
   }
 
   @Override

@@ -18,14 +18,6 @@ public sealed interface BackupDestination {
 
   void publish(Path draft) throws IOException;
 
-  /**
-   * Keeps the backup that is about to be replaced, because it may be the last with a whole history.
-   * If one is kept already, that is the one.
-   */
-  default void keepPrevious() throws IOException {}
-
-  default void dropPrevious() throws IOException {}
-
   /** Returns the place for a backup that lacks boards, which must not replace a whole one. */
   default BackupDestination ofIncomplete() {
     return this;
@@ -73,26 +65,6 @@ public sealed interface BackupDestination {
     }
 
     @Override
-    public void keepPrevious() throws IOException {
-      if (Files.exists(file) && !Files.exists(previous())) {
-        try {
-          Files.createLink(previous(), file);
-        } catch (IOException | UnsupportedOperationException noLinks) {
-          Files.move(file, previous(), ATOMIC_MOVE);
-        }
-      }
-    }
-
-    @Override
-    public void dropPrevious() throws IOException {
-      Files.deleteIfExists(previous());
-    }
-
-    private Path previous() {
-      return file.resolveSibling(file.getFileName() + ".earlier-history");
-    }
-
-    @Override
     public BackupDestination ofIncomplete() {
       return new RegularFile(folder, file.resolveSibling(file.getFileName() + ".incomplete"));
     }
@@ -104,6 +76,7 @@ public sealed interface BackupDestination {
 
     @Override
     public void publish(Path draft) throws IOException {
+      ReplacedBackups.keep(file);
       Files.move(draft, file, ATOMIC_MOVE);
       try (FileChannel entries = FileChannel.open(folder, READ)) {
         entries.force(true);

@@ -28,7 +28,7 @@ public record DiskAudit(
   public static DiskAudit of(Disk disk) {
     var metrics = new Metrics();
     var clock = new Clock();
-    LogSettings settings = LogSettings.DEFAULT;
+    LogSettings settings = LogSettings.DEFAULT.forHeap(Runtime.getRuntime().maxMemory());
     Log log = SegmentedLog.recover(disk, settings, clock, new SplittableRandom(), metrics);
     var mirror = new DirectoryMirror(FleetSettings.DEFAULT.keepers());
     new MirrorStore(mirror, log, clock).recover();

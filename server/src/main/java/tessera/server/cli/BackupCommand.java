@@ -1,10 +1,13 @@
 package tessera.server.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -13,6 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.app.App;
 import tessera.backup.Backup;
+import tessera.backup.BackupCoverage;
 import tessera.backup.BackupException;
 import tessera.backup.BackupManifest;
 import tessera.server.apps.AppLoader;
@@ -20,6 +24,7 @@ import tessera.server.backup.BackupDestination;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.BackupWriter;
 import tessera.server.backup.HttpCluster;
+import tessera.server.backup.ReplacedBackups;
 import tessera.server.runtime.StartupException;
 
 @Command(
@@ -58,7 +63,8 @@ final class BackupCommand implements Callable<Integer> {
         HttpCluster cluster = options.connect(remote)) {
       var backup = new Backup(cluster, writer::append, options.width);
       BackupManifest states = finishChecked(cluster.await(backup::start), writer, apps);
-      report(publish(states, backup, cluster, writer), apps, writer.destination());
+      Published published = publish(states, backup, cluster, writer);
+      report(published, apps, writer.destination(), pruneReplaced(writer.destination(), cluster));
       return states.missing().isEmpty() ? 0 : INCOMPLETE;
     } catch (BackupException e) {
       throw new StartupException("no backup was made: " + e.getMessage());
@@ -92,9 +98,6 @@ final class BackupCommand implements Callable<Integer> {
       BackupManifest states, Backup backup, HttpCluster cluster, BackupWriter writer)
       throws IOException, InterruptedException {
     boolean isFile = writer.destination() instanceof BackupDestination.RegularFile;
-    if (!options.isWithoutHistory) {
-      writer.destination().keepPrevious();
-    }
     long bytes = isFile ? writer.publish() : 0;
     boolean isPublishing = false;
     if (!options.isWithoutHistory) {
@@ -103,11 +106,7 @@ final class BackupCommand implements Callable<Integer> {
             cluster.await(done -> backup.addHistories(states, longer::append, done));
         longer.finish(all).close();
         isPublishing = true;
-        var published = new Published(all, longer.publish());
-        if (all.boardsWithoutHistory() == 0) {
-          longer.destination().dropPrevious();
-        }
-        return published;
+        return new Published(all, longer.publish());
       } catch (IOException | UncheckedIOException e) {
         if (isPublishing) {
           throw e;
@@ -118,7 +117,34 @@ final class BackupCommand implements Callable<Integer> {
     return new Published(states, isFile ? bytes : writer.publish());
   }
 
-  private void report(Published published, List<App> apps, BackupDestination destination) {
+  /** Returns the replaced files that stay, with the reasons. The backup is made by now. */
+  private static Map<String, String> pruneReplaced(
+      BackupDestination destination, HttpCluster cluster) {
+    try {
+      return destination instanceof BackupDestination.RegularFile it
+          ? ReplacedBackups.prune(
+              it.file(), board -> isDeleted(board, cluster), System.currentTimeMillis())
+          : Map.of();
+    } catch (IOException | BackupException e) {
+      System.err.println("The replaced backups stay, because they cannot be compared: " + e);
+      return Map.of();
+    }
+  }
+
+  private static boolean isDeleted(String board, HttpCluster cluster) {
+    try {
+      return cluster.<Boolean>await(done -> BackupCoverage.askIfDeleted(cluster, board, done));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private void report(
+      Published published,
+      List<App> apps,
+      BackupDestination destination,
+      Map<String, String> kept) {
     BackupManifest manifest = published.manifest;
     long bytes = published.bytes;
     int boards = manifest.boards().size();
@@ -134,7 +160,8 @@ final class BackupCommand implements Callable<Integer> {
             .put("unchecked", unchecked)
             .put("bytes", bytes)
             .put("withoutHistory", withoutHistory)
-            .putPOJO("missing", manifest.missing()),
+            .putPOJO("missing", manifest.missing())
+            .putPOJO("keptFiles", kept),
         "Backed up %d boards to %s, in %,d bytes.".formatted(boards, destination, bytes)
             + (unchecked == 0
                 ? " Each was rebuilt from the file, and has its hash."
@@ -149,6 +176,12 @@ final class BackupCommand implements Callable<Integer> {
                 : " " + withoutHistory + " lack some or all of their history.")
             + (manifest.missing().isEmpty()
                 ? ""
-                : " The backup is INCOMPLETE, and " + manifest.describeMissing()));
+                : " The backup is INCOMPLETE, and " + manifest.describeMissing())
+            + kept.entrySet().stream()
+                .map(
+                    it ->
+                        "%nThe replaced backup stays as %s, because %s."
+                            .formatted(it.getKey(), it.getValue()))
+                .collect(joining()));
   }
 }

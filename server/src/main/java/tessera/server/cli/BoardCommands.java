@@ -11,7 +11,6 @@ import picocli.CommandLine.Parameters;
 import tessera.server.runtime.StartupException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "board", description = "Makes, shows, resizes, deletes and rescues boards.")
@@ -72,7 +71,7 @@ public final class BoardCommands {
     ObjectNode body = RemoteOptions.object().put("app", app).put("replicas", replicas);
     body.put("affinity", affinity).putPOJO("servers", servers).put("retainDays", retainDays);
     try {
-      body.set("init", JsonMapper.shared().readTree(init));
+      body.set("init", ExactJson.read(init));
     } catch (JacksonException e) {
       throw new StartupException("--init is not JSON: " + e.getOriginalMessage());
     }

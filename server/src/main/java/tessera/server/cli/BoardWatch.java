@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.server.backup.ApiUrls;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Prints one board's events, one per line, until the board is deleted or the connection ends. It
@@ -95,7 +94,7 @@ final class BoardWatch implements WebSocket.Listener {
     isPrinting = true;
     frame.append(text);
     if (last) {
-      JsonNode messages = JsonMapper.shared().readTree(frame.toString());
+      JsonNode messages = ExactJson.read(frame.toString());
       frame.setLength(0);
       (messages.isArray() ? messages.valueStream() : Stream.of(messages)).forEach(this::onMessage);
     }

@@ -1,6 +1,7 @@
 package tessera.server.cli;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Tells an operator of kept copies and frozen replicas, which may hold edits that boards lack. */
@@ -46,6 +47,12 @@ final class CopyReport {
   }
 
   private static long countOn(String server, JsonNode copies) {
-    return copies.valueStream().filter(it -> it.path("server").asString().equals(server)).count();
+    return copies.valueStream().filter(it -> holdersOf(it).contains(server)).count();
+  }
+
+  static List<String> holdersOf(JsonNode copy) {
+    return Stream.concat(Stream.of(copy.path("server")), copy.path("alsoOn").valueStream())
+        .map(JsonNode::asString)
+        .toList();
   }
 }

@@ -13,7 +13,12 @@ final class DepartureReport {
   /** A server that runs may miss a survey or two. */
   private static final int SILENT_SURVEYS = 8;
 
+  /** Kept copies that stay for so many surveys may have nowhere to go, or be damaged. */
+  private static final int UNMOVED_SURVEYS = 120;
+
   private final String name;
+  private long movableCopies;
+  private int unmovedSurveys;
   private int silentSurveys;
   private JsonNode server = MissingNode.getInstance();
   private JsonNode cleared = MissingNode.getInstance();
@@ -47,6 +52,22 @@ final class DepartureReport {
     if (isSilent() && ++silentSurveys < SILENT_SURVEYS) {
       return Optional.of("waiting for " + name + " to answer");
     }
+    long movable =
+        status
+            .path("keptCopies")
+            .valueStream()
+            .filter(
+                it -> it.path("setAsideAt").isNumber() && CopyReport.holdersOf(it).contains(name))
+            .count();
+    unmovedSurveys = movable == movableCopies ? unmovedSurveys + 1 : 0;
+    // A server may still count a copy that is listed only on its new holders.
+    boolean isAnySetAside =
+        status.path("keptCopies").valueStream().anyMatch(it -> it.path("setAsideAt").isNumber());
+    boolean isMoving = (isAnySetAside || movableCopies > 0) && unmovedSurveys < UNMOVED_SURVEYS;
+    movableCopies = movable;
+    if (isMoving && isUp() && !isCleared()) {
+      return Optional.of(movable + " kept copies left");
+    }
     return isCleared() || isSilent() || keptCopies() > 0
         ? Optional.empty()
         : Optional.of(name + " has yet to hear of this, or some board's servers do not answer");
@@ -73,7 +94,7 @@ final class DepartureReport {
         + (isSilent()
             ? "it did not answer, so its disk may have kept copies that are not listed"
             : ("it has %d kept copies, with edits that their boards may lack. Do not wipe it"
-                    + " before you have read and deleted them: see `tessera status`")
+                    + " before they have moved, or you have deleted them: see `tessera status`")
                 .formatted(keptCopies()));
   }
 

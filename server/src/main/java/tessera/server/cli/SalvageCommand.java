@@ -106,7 +106,7 @@ final class SalvageCommand implements Callable<Integer> {
   }
 
   private static Log recover(Disk disk) {
-    LogSettings settings = LogSettings.DEFAULT;
+    LogSettings settings = LogSettings.DEFAULT.forHeap(Runtime.getRuntime().maxMemory());
     return SegmentedLog.recover(disk, settings, new Clock(), new SplittableRandom(), new Metrics());
   }
 

@@ -13,14 +13,18 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Formats;
 import tessera.base.ServerId;
+import tessera.io.CarefulFiles;
 import tessera.io.FileDisk;
+import tessera.io.FileGuard;
 import tessera.io.FileSync;
 import tessera.server.auth.Secret;
 import tessera.server.auth.Secrets;
@@ -41,6 +45,13 @@ public final class DataFolder implements AutoCloseable {
   private final Path path;
   private final FileChannel lock;
   private final FileSync sync;
+  private final FileGuard guard;
+
+  /** Tells this folder from one that is later mounted or moved to its path. */
+  private final Object folderKey;
+
+  /** What this process has found or put in the file {@code owner}, if anything. */
+  private String ownerLine = "";
 
   private record Owner(String name, String salt, String fingerprint) {
     static Owner of(ServerId name, String salt, Secret secret) {
@@ -53,10 +64,12 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private DataFolder(Path path, FileChannel lock, FileSync sync) {
+  private DataFolder(Path path, FileChannel lock, FileSync sync) throws IOException {
+    this.folderKey = keyOf(path);
     this.sync = sync;
     this.path = path;
     this.lock = lock;
+    this.guard = FileGuard.start("owner-guard", this::putBackOwner);
   }
 
   /**
@@ -79,7 +92,7 @@ public final class DataFolder implements AutoCloseable {
       var folder = new DataFolder(path, lock, sync);
       int format = folder.storedFormat();
       if (format > Formats.DISK.newest()) {
-        lock.close();
+        folder.close();
         throw new StartupException(
             String.valueOf(Formats.unreadable("the data folder " + path, format).getMessage()));
       }
@@ -90,7 +103,7 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /** Checks that the folder is unowned, or belongs to this server under any of its secrets. */
-  public void claim(ServerId name, Secrets secrets) {
+  public synchronized void claim(ServerId name, Secrets secrets) {
     Path file = path.resolve("owner");
     try {
       if (Files.exists(file)) {
@@ -100,6 +113,7 @@ public final class DataFolder implements AutoCloseable {
           var found = new Owner(words[0], words[1], words[2]);
           check(found, name, secrets);
           if (found.equals(Owner.of(name, found.salt(), secrets.current()))) {
+            ownerLine = line;
             return;
           }
         } else {
@@ -125,11 +139,10 @@ public final class DataFolder implements AutoCloseable {
    * Records this server as the owner, under the secret that it now signs with. If that fails, as on
    * a full disk, the old record is deleted, since it would stop a start under the new secret.
    */
-  public void assign(ServerId name, Secret secret) {
+  public synchronized void assign(ServerId name, Secret secret) {
+    ownerLine = Owner.of(name, Long.toHexString(new SecureRandom().nextLong()), secret).line();
     try {
-      write(
-          path.resolve("owner"),
-          Owner.of(name, Long.toHexString(new SecureRandom().nextLong()), secret).line());
+      write(path.resolve("owner"), ownerLine);
     } catch (IOException e) {
       try {
         Files.deleteIfExists(path.resolve("owner"));
@@ -138,6 +151,28 @@ public final class DataFolder implements AutoCloseable {
       }
       throw unusable(path, e);
     }
+  }
+
+  /** Another server's file would stop the next start. A missing one would not. */
+  private synchronized boolean putBackOwner() {
+    Path file = path.resolve("owner");
+    try {
+      if (!ownerLine.isEmpty()
+          && !Files.readString(file, ISO_8859_1).equals(ownerLine)
+          && Objects.equals(folderKey, keyOf(path))) {
+        CarefulFiles.setAside(file, ".displaced");
+        write(file, ownerLine);
+        LOG.warn("Another program has replaced {}; it is put back", file);
+      }
+    } catch (IOException e) {
+      LOG.trace("{} cannot be checked now", file, e);
+    }
+    return true;
+  }
+
+  private static Object keyOf(Path folder) throws IOException {
+    return Objects.requireNonNullElse(
+        Files.readAttributes(folder, BasicFileAttributes.class).fileKey(), "");
   }
 
   /** Records the number of lanes. A full disk does not stop a server that has them already. */
@@ -230,6 +265,7 @@ public final class DataFolder implements AutoCloseable {
 
   @Override
   public void close() {
+    guard.close();
     try {
       lock.close();
     } catch (IOException e) {

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
+import tessera.base.ServerId;
 import tessera.directory.ServerEntry;
 import tessera.io.FileSync;
 import tessera.link.TestNetwork;
@@ -36,11 +37,16 @@ final class AuditCluster {
   final class Server {
     final TestServer process;
     final Path folder;
-    final AuditLog log;
+    final ReplicatedAuditLog log;
     private final JournalFiles files;
 
     /** The targets of the actions that the audit log has let start. */
     final List<String> started = new ArrayList<>();
+
+    /** It suspects the servers that are in both lists. */
+    final List<ServerId> monitored = new ArrayList<>();
+
+    final List<ServerId> unreachable = new ArrayList<>();
 
     final List<Answer> answers = new ArrayList<>();
 
@@ -58,7 +64,13 @@ final class AuditCluster {
       var store = new JournalStore(files, later, later, process.clock);
       var fleet =
           new JournalReplicator.Fleet(
-              () -> placementFor(name), server -> false, () -> false, () -> false);
+              () -> placementFor(name),
+              server -> monitored.contains(server) && unreachable.contains(server),
+              () -> false,
+              () -> false,
+              () -> false,
+              monitored::add,
+              monitored::remove);
       this.log = new ReplicatedAuditLog(process.member, store, fleet, process.links, process.clock);
     }
 

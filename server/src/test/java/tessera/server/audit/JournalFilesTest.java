@@ -8,11 +8,14 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.io.FileSync;
 import tessera.server.audit.AuditLog.Cursor;
+import tessera.testing.BrokenPromise;
 
 final class JournalFilesTest {
   private static final byte[] ENTRY = "{}".getBytes(UTF_8);
@@ -81,6 +84,40 @@ final class JournalFilesTest {
 
     assertThat(files.checkAgain()).isTrue();
     assertThat(files.read(1, 0, LINE.length)).isEqualTo(LINE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a line has a checksum, and no signature",
+      withExceptions = BrokenPromise.class)
+  void aRecordThatWasRewrittenOnTheDiskIsNotShownAsSound() throws IOException {
+    open().append(1, 0, LINE, true);
+    byte[] other = "[]".getBytes(UTF_8);
+
+    Files.write(folder.resolve(JOURNAL), JournalLines.lineOf(other));
+
+    BrokenPromise.require(
+        open().page(Cursor.START).entries().stream().noneMatch(it -> Arrays.equals(it, other)),
+        "the audit log shows only what was recorded",
+        "it shows the rewritten record");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "records share the unit that the device tears",
+      withExceptions = BrokenPromise.class)
+  void aTornWriteOfSixteenKibibytesHarmsNoEarlierRecord() throws IOException {
+    int unit = 16 << 10;
+    JournalFiles files = open();
+    files.append(1, 0, LINE, true);
+    files.append(1, LINE.length, LINE, true);
+
+    byte[] torn = Files.readAllBytes(folder.resolve(JOURNAL));
+    Arrays.fill(torn, (torn.length - LINE.length) / unit * unit, torn.length, (byte) 0);
+    Files.write(folder.resolve(JOURNAL), torn);
+
+    BrokenPromise.require(
+        !open().page(Cursor.START).entries().isEmpty(), "a synced record stays", "none is left");
   }
 
   private JournalFiles open() {

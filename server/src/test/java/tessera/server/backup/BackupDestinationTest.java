@@ -72,20 +72,4 @@ final class BackupDestinationTest {
         .isInstanceOf(BackupException.class)
         .hasMessageContaining(reason);
   }
-
-  @Test
-  void theLastWholeHistoryOutlastsBackupsThatLackIt(@TempDir Path folder) throws Exception {
-    Path file = Files.writeString(folder.resolve("nightly"), "whole");
-    BackupDestination destination = BackupDestination.of(file);
-
-    for (String states : new String[] {"Monday", "Tuesday"}) {
-      destination.keepPrevious();
-      destination.publish(Files.writeString(destination.newDraft(), states));
-    }
-
-    assertThat(file).hasContent("Tuesday");
-    assertThat(folder.resolve("nightly.earlier-history")).hasContent("whole");
-    destination.dropPrevious();
-    assertThat(folder.toFile().list()).containsExactly("nightly");
-  }
 }

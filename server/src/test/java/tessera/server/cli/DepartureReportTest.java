@@ -31,6 +31,19 @@ final class DepartureReportTest {
     assertThat(report.conclusion()).endsWith("may be stopped");
   }
 
+  @Test
+  void aKeptCopyThatDoesNotMoveEndsTheWaitWithAWarning() {
+    String status =
+        "{'servers': [{'name': 's4', 'health': 'up', 'vitals': {'lostCopies': 1}}], 'cleared': [],"
+            + " 'keptCopies': [{'server': 's1', 'alsoOn': ['s4'], 'setAsideAt': 1}]}";
+
+    assertThat(Stream.generate(() -> awaitedIn(status)).limit(20)).allMatch(Optional::isPresent);
+    assertThat(Stream.generate(() -> awaitedIn(status)).limit(200)).contains(Optional.empty());
+
+    assertThat(report.isCleared()).isFalse();
+    assertThat(report.conclusion()).contains("Do not wipe it").doesNotContain("may be stopped");
+  }
+
   private Optional<String> awaitedIn(String status) {
     return report.awaitedIn(JsonMapper.shared().readTree(status.replace('\'', '"')));
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
@@ -30,6 +31,7 @@ import tessera.server.gateway.connection.Tls;
 import tessera.server.gateway.http.StaticFiles;
 import tessera.server.testing.Await;
 import tessera.server.testing.Certificate;
+import tessera.testing.BrokenPromise;
 
 /** Whatever a client can make the gateway hold is charged, for as long as it is held. */
 final class GatewayMemoryTest {
@@ -297,6 +299,23 @@ final class GatewayMemoryTest {
     assertThat(excess.isOpen()).isFalse();
     last.finish();
     assertThat(resources.connections).hasValue(limit - 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a probe looks like any other connection until it is read",
+      withExceptions = BrokenPromise.class)
+  void aProbeIsAnsweredDuringAFloodOfConnections() {
+    resources.connections.set((int) resources.maxConnections());
+    for (int i = 0; i < ConnectionLimiter.SPARE_CONNECTIONS; i++) {
+      assertThat(gateway.accept()).isPresent();
+    }
+
+    var probe = gateway.accept().map(client -> client.request("GET /healthz", "", ""));
+    gateway.turn();
+
+    String heard = probe.map(client -> client.heard.toString()).orElse("it was closed");
+    BrokenPromise.require(heard.startsWith("HTTP/1.1 200"), "a live server says so", heard);
   }
 
   private void awaitTimeout(Client client) throws Exception {

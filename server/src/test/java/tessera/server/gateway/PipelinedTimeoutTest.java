@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.server.gateway.EmbeddedGateway.Client;
@@ -83,6 +84,24 @@ final class PipelinedTimeoutTest {
     pass(1_000);
 
     assertThat(writer.heard).startsWith("HTTP/1.1 504").contains("unknown");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a connection is not read while one of its requests waits",
+      withExceptions = BrokenPromise.class)
+  void oneBehindAWaitingRequestIsAnsweredWithinItsTimeout() {
+    read(300_000);
+    if (client.config().isAutoRead()) { // Otherwise it stays in the socket.
+      read(1_000);
+    }
+
+    pass(10_000);
+
+    BrokenPromise.require(
+        !client.heard.isEmpty(),
+        "every request is answered within its timeout",
+        "nothing was sent");
   }
 
   private void read(long timeoutMillis) {

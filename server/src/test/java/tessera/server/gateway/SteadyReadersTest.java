@@ -66,6 +66,23 @@ final class SteadyReadersTest {
   }
 
   @Test
+  void hundredsOfWatchesThatResumeAtOnceAreNotClosed() {
+    byte[] edit = jsonOf(8_000);
+    int seq = 0;
+
+    for (int watcher = 0; watcher < 200; watcher++) {
+      watch("{'type':'watch','ref':1,'board':'north','after':" + seq + "}").stopReading();
+      gateway.service.isWatchPaused = false;
+      while (!gateway.service.isWatchPaused) {
+        gateway.service.watchers.get(watcher).accept(FakeServer.edit(++seq, edit));
+      }
+      gateway.turn();
+      gateway.turn();
+      requireThatNobodyWasClosed();
+    }
+  }
+
+  @Test
   void aSteadyDownloadOfALargeAnswerIsNotCutOff() {
     gateway.service.answerWith(new Answer.Found(FakeServer.snapshot("1".repeat(6_000_000))));
     Client reader =

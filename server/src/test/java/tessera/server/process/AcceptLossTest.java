@@ -93,6 +93,10 @@ class AcceptLossTest {
     assertThat(outputOf(LaunchedProcess.in(dir, "salvage", data, "--copy=1"))).contains("B3");
     assertThat(outputOf(LaunchedProcess.in(dir, "salvage", data, "--copy=1", "--out=" + backup)))
         .contains("north at seq 3");
+    var piped = LaunchedProcess.in(dir, "salvage", data, "--copy=1", "--out=-");
+    assertThat(piped.exitCode()).isZero();
+    assertThat(outputOf(LaunchedProcess.in(dir, "verify", "--backup=" + piped.outFile())))
+        .contains("is whole");
   }
 
   /** Cuts the wires between that server and the others; with no others, mends every wire. */

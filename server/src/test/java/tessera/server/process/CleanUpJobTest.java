@@ -5,9 +5,14 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.server.process.stuck.StuckApp;
+import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 
 /** A job that is meant for text logs empties or deletes the files of all running servers. */
@@ -43,6 +48,28 @@ final class CleanUpJobTest {
 
       assertThat(http.insist("GET", "/v1/boards/doc", "").json().at("/state/list"))
           .hasToString("[1,2]");
+    }
+  }
+
+  @Test
+  void filesThatAreDeletedBeforeTheLogIsRecoveredArePutBack(@TempDir(cleanup = ON_SUCCESS) Path dir)
+      throws Exception {
+    try (var cluster = new ProcessCluster(dir, 1)) {
+      cluster.found();
+      ProcessCluster.Server server = cluster.server("s1");
+      server.stop();
+      Path journal;
+      try (Stream<Path> files = Files.list(server.data)) {
+        journal = files.filter(it -> it.toString().endsWith(".audit")).findAny().orElseThrow();
+      }
+      server.flags = List.of("--app=" + Jars.of(StuckApp.class, dir.resolve("stuck.jar")));
+      server.start();
+      assertThat(server.http.insist("GET", "/healthz", "").code()).isEqualTo(200);
+
+      Files.delete(journal);
+
+      Await.until("the audit log's file is back", () -> Files.exists(journal));
+      assertThat(journal).content().contains("init");
     }
   }
 }

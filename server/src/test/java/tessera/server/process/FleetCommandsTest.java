@@ -48,7 +48,7 @@ class FleetCommandsTest {
       assertThat(fail("board show north")).contains("there is no board north");
 
       assertThat(fail("board create north")).contains("was deleted");
-      assertThat(sendMove().code()).isEqualTo(404);
+      assertThat(sendMove().code()).as("a resend").isEqualTo(200);
       assertThat(onTerminal("board delete south", "y")).contains("Type south", "nothing was done");
       backUpWithTheLeastRight();
       assertThat(onTerminal("board delete south", "south")).contains("south is deleted.");

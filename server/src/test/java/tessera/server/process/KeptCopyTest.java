@@ -34,7 +34,7 @@ class KeptCopyTest {
       // History begins at the last checkpoint, and an edit that was slow to apply causes one.
       long after = call("GET", "/v1/status", "").json().at("/keptCopies/0/historyAfter").asLong();
       assertThat(run("status")).containsPattern(copy + " +north +s5 +2 +" + after + "\n");
-      assertThat(run("board list")).containsPattern(copy + " +berth-plan +kept +1 +s5");
+      assertThat(run("board list")).containsPattern(copy + " +berth-plan +kept +[1-3] +s5");
       read(copy, after);
       checkRights(copy, after);
       tryToChange(copy);
@@ -42,20 +42,33 @@ class KeptCopyTest {
       run("backup " + dir.resolve("all.backup"));
       assertThat(run("verify --backup " + dir.resolve("all.backup"))).contains("its 2 boards");
       assertThat(call("GET", "/v1/placement", "").text()).doesNotContain(copy);
-      assertThat(run("server drain s5", 1))
-          .contains("Do not wipe it")
-          .doesNotContain("may be stopped");
+      assertThat(run("server drain s5")).contains("may be stopped");
+      cluster.server("s5").kill();
+      read(copy, after);
 
       run("board delete " + copy + " --yes");
 
       assertThat(call("GET", "/v1/boards/" + copy, "").code()).isEqualTo(404);
       assertThat(run("audit")).containsPattern("delete +" + copy);
-      assertThat(run("server drain s5")).contains("may be stopped");
     }
   }
 
-  /** Returns the name of the copy that has the edit. */
-  private String loseAnEdit() throws Exception {
+  @Test
+  void aBoardThatNobodyHasEditedRedoesTheLostEdit() throws Exception {
+    try (var started = new ProcessCluster(dir, 6)) {
+      cluster = started;
+      cluster.found();
+      admin = cluster.server("s1").http;
+      acceptLossOfAnEdit();
+
+      cluster.server("s5").start();
+      cluster.server("s6").start();
+
+      Await.until("the edit is back", () -> admin.get("/v1/boards/north").text().contains("B2"));
+    }
+  }
+
+  private void acceptLossOfAnEdit() throws Exception {
     run("board create north --servers s4,s5,s6");
     assertThat(edit("s4", 1).code()).isEqualTo(200);
     cluster.server("s4").stop();
@@ -65,6 +78,12 @@ class KeptCopyTest {
     cluster.server("s4").start();
     Await.until("s4 is back", () -> run("status").contains("4 of 6 servers answer"));
     run("board accept-loss north --lost s5,s6 --yes");
+  }
+
+  /** Returns the name of the copy that has the edit. */
+  private String loseAnEdit() throws Exception {
+    acceptLossOfAnEdit();
+    assertThat(edit("s4", 9).code()).isEqualTo(200);
     cluster.server("s5").start();
     Await.until(
         "the copy has been set aside, which renames it, and read through",

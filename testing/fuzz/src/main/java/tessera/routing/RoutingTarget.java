@@ -115,7 +115,7 @@ public final class RoutingTarget implements Target {
   }
 
   private static RpcStream newStream() {
-    return new RpcStream(new NoLinks(), PEER, 0, CopyRoom.Claim.UNCOUNTED);
+    return new RpcStream(new NoLinks(), PEER, 0, start -> CopyRoom.Claim.UNCOUNTED);
   }
 
   private static final class NoLinks implements Links, Links.Channel {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.world.EventQueue.SECONDS;
 
 import java.time.Duration;
@@ -24,6 +25,7 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -110,14 +112,27 @@ class RestoreOntoSmallHeapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "placement does not know the servers' heaps",
-      withExceptions = BackupException.class)
   void aClusterThatFitsOnItsLargeServersIsRestoredBesideSmallOnes() {
     fleet = found(6);
     setHeap(PAST.bytes() / 4, fleet.serverIds().subList(3, 6));
 
     restore(32);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "placement spreads over zones before it looks at heaps",
+      withExceptions = Violation.class)
+  void aClusterThatFitsInTwoZonesIsRestoredBesideAZoneOfSmallHeaps() {
+    fleet = found(6);
+    setHeap(PAST.bytes() / 4, List.of(C, F));
+
+    try {
+      restore(32);
+    } catch (BackupException e) {
+      assertThat(e).hasMessageContaining("raise its heap");
+      throw new Violation("a backup that fits is restored", e.toString());
+    }
   }
 
   private void restore(int width) {

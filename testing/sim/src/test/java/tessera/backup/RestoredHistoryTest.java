@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -24,6 +25,7 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Event;
+import tessera.api.HistoryItem;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -80,6 +82,7 @@ final class RestoredHistoryTest {
     assertThat(historyAfter(70)).hasSize(EDITS - 70);
     assertThat(((Report.Fleet) ask(new Command.Status())).lostHistory())
         .containsExactly(new Report.Gap("north", 51, 70));
+    assertThat(backUp(UnaryOperator.identity()).manifest().boardsWithoutHistory()).isOne();
   }
 
   @ParameterizedTest
@@ -89,7 +92,7 @@ final class RestoredHistoryTest {
       cutHistory(server, server.equals(fleet.serverIds().get(roomy)) ? 80 : 30);
     }
 
-    restore(backUp(UnaryOperator.identity()), false);
+    assertThat(restore(backUp(UnaryOperator.identity()), false).withoutHistory()).isZero();
 
     assertThat(historyAfter(EDITS / 2)).hasSize(EDITS / 2);
   }
@@ -192,6 +195,101 @@ final class RestoredHistoryTest {
     assertThat(ask(new Request.History("north", 0, 1))).isInstanceOf(Answer.Invalid.class);
     long seq = requireNonNull(((Answer.Confirmed) editAsNewClient("next")).seqs().get("north"));
     assertThat(historyAfter(seq - 1)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRepeatedRestoreClaimsOnlyTheHistoryThatWasLoaded(boolean wasLoaded) {
+    BackupArchive archive = backUp(UnaryOperator.identity());
+    restore(wasLoaded ? archive : archive.withoutHistory(), false);
+
+    var done = new ArrayList<Restore.Summary>();
+    new Restore(this::askAsCommand, archive, 1, seqBeyond(archive), 2, done::add).start();
+    fleet.runUntil(() -> !done.isEmpty());
+
+    assertThat(done.get(0).withoutHistory()).isEqualTo(wasLoaded ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFewEditsBetweenAGapAndAJumpOrAnotherGapAreSaved(boolean isJump) {
+    int after = isJump ? EDITS - 2 : 100;
+    restore(backUp(cluster -> withOnly(cluster, Set.of(0L, after + 0L, after + 1L))), !isJump);
+    editAsNewClient("next");
+    fleet.runFor(Duration.ofMinutes(1));
+
+    assertThat(((Report.Fleet) ask(new Command.Status())).lostHistory()).isNotEmpty();
+    assertThat(restore(backUp(UnaryOperator.identity()), false).withoutHistory()).isOne();
+
+    assertThat(ask(new Request.History("north", after, 2)))
+        .isInstanceOfSatisfying(
+            Answer.Edits.class,
+            page ->
+                assertThat(textOf(page.events()))
+                    .isEqualTo(textOf(past.subList(after, after + 2))));
+  }
+
+  /** Hides all of the history but the edit after each of these seqs. */
+  private static ClusterClient withOnly(ClusterClient cluster, Set<Long> seqs) {
+    return (request, then) -> {
+      if (!(request instanceof BackupRequest.ReadHistory read)) {
+        cluster.ask(request, then);
+        return;
+      }
+      var gone = new Answer.Invalid(Answer.Invalid.Reason.GONE, "after seq " + (read.after() + 1));
+      cluster.ask(
+          new BackupRequest.ReadHistory(read.board(), read.after(), 1),
+          answer -> then.accept(seqs.contains(read.after()) ? answer : gone));
+    };
+  }
+
+  @Test
+  void aServerThatMissedTheEndOfAnAbandonedUploadShowsNoEditUnderAnotherSeq() {
+    restore(backUp(UnaryOperator.identity()).withoutHistory(), false);
+    BackupArchive archive = withJumpAfterFirstEdit(backUp(UnaryOperator.identity()));
+    found(2);
+    restorePartly(archive, 2);
+    fleet.runFor(Duration.ofSeconds(30));
+    fleet.crash(C);
+    finishRestore(archive.withoutHistory(), false);
+    for (int i = 0; i < 1_500; i++) {
+      editAsNewClient("c" + i);
+    }
+    fleet.heal();
+    fleet.runFor(Duration.ofMinutes(1));
+
+    Answer second = askOnce(new Request.History("north", 1, 1), C);
+    assertThat(second instanceof Answer.Edits page ? page.events() : List.<Event.Edit>of())
+        .map(Event.Edit::seq)
+        .doesNotContain(2L);
+    assertThat(askOnce(new Request.History("north", 2, 1), C)).isEqualTo(Answer.Invalid.inGap(1));
+  }
+
+  /** Gives the archive the past edits as its history, with a jump of 1,000 after the first. */
+  private BackupArchive withJumpAfterFirstEdit(BackupArchive archive) {
+    var items = new ArrayList<HistoryItem>();
+    for (Event.Edit it : past) {
+      long seq = it.seq() == 1 ? 1 : it.seq() + 1_000;
+      items.add(
+          new HistoryItem.Applied(
+              new Event.Edit(
+                  it.board(),
+                  seq,
+                  it.hash(),
+                  it.view(),
+                  it.subject(),
+                  it.client(),
+                  it.n(),
+                  it.opsJson(),
+                  it.with(),
+                  it.timeMillis())));
+    }
+    items.add(1, new HistoryItem.Jump(1, 1_001));
+    int number = Integer.MAX_VALUE;
+    return new BackupArchive(
+        archive.manifest().with(Map.of("north", new BackupManifest.History(List.of(number), true))),
+        it -> it == number ? HistoryRecords.of(items) : archive.records().apply(it),
+        archive.apps());
   }
 
   private List<Event.Edit> live() {

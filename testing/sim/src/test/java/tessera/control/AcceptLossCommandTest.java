@@ -205,7 +205,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     assertThat(add("late", F)).isInstanceOf(Answer.Refused.class);
     fleet.network().heal();
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "working");
   }
 
   /** The board has moved off D, so E and F have no reason to ask any of its servers. */
@@ -232,7 +232,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
         .allMatch(id -> north.on(id).replica().group().isFrozen());
     fleet.network().heal();
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "working");
   }
 
   /** D lacks the last edit. It dies before its disk has anything of the era. */

@@ -8,6 +8,7 @@ import java.util.function.ToIntFunction;
 import tessera.backup.Backup;
 import tessera.backup.BackupArchive;
 import tessera.backup.BackupManifest;
+import tessera.backup.ClusterClient;
 import tessera.backup.Restore;
 import tessera.berthplan.BerthPlanApp;
 import tessera.sim.fleet.SimulatedFleet;
@@ -25,6 +26,10 @@ final class BackupOfFleet {
 
   /** Returns a list that gets the backup once it is whole. */
   static List<BackupArchive> begin(SimulatedFleet fleet) {
+    return begin(new SimulatedOperator(fleet, 1));
+  }
+
+  static List<BackupArchive> begin(ClusterClient cluster) {
     var records = new ArrayList<byte[]>();
     var taken = new ArrayList<BackupArchive>();
     ToIntFunction<byte[]> file =
@@ -39,7 +44,7 @@ final class BackupOfFleet {
                     BackupManifest.fromBytes(manifest.toBytes()),
                     records::get,
                     List.of(new BerthPlanApp())));
-    var backup = new Backup(new SimulatedOperator(fleet, 1), file, 2);
+    var backup = new Backup(cluster, file, 2);
     backup.start(states -> backup.addHistories(states, file, done));
     return taken;
   }

@@ -16,6 +16,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.fence.Adoptee;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.World;
@@ -186,6 +187,25 @@ final class DeletionAcrossSidesTest extends TwoDirectoriesScenario {
 
     assertThat(dryRun.effects()).containsExactly(new Report.Adoption.Effect(A, "north", "deleted"));
     assertThat(fleet.server(C).directory().wasDeleted("north")).isTrue();
+  }
+
+  @Test
+  void itAnnouncesThatDeletionBehindAFullPageOfLaterOnes() {
+    beginUnchecked(FleetLayout.of(5).withOrdinaryLog());
+    fleet.createBoard("north", A, B, D);
+    for (int i = 0; i < Adoptee.MAX_SEALS; i++) {
+      fleet.createBoard("b" + i, A, B, D);
+      beginAsking(new Command.Delete("b" + i), A);
+    }
+    fleet.runFor(AGES);
+    cutOff(List.of(A, B));
+    order(new Command.Delete("north"), A);
+    recoverDirectoryFromC();
+    healAndWait();
+
+    var dryRun = (Report.Adoption) ask(new Command.AdoptServers(List.of(A), false, false), C);
+
+    assertThat(dryRun.effects()).containsExactly(new Report.Adoption.Effect(A, "north", "deleted"));
   }
 
   private void assertNorthOutlivesTheAdoptionOfAAndB() {

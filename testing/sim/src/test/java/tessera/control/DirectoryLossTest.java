@@ -87,7 +87,7 @@ class DirectoryLossTest extends FleetScenario {
 
     assertThat(hamburg.group()).isNotEqualTo(rotterdam.group());
     assertThat(seqOf("rotterdam", A)).isOne();
-    assertThat(entryOf("rotterdam").pinned()).as("what only a mirror knew").isFalse();
+    assertThat(entryOf("rotterdam").pinned()).as("what only a mirror knew").isTrue();
     assertThat(ask(rotterdam.creation().request(), C)).isEqualTo(new Answer.Created(false));
     fleet.settle();
   }
@@ -258,9 +258,17 @@ class DirectoryLossTest extends FleetScenario {
       assertThat(seqOf("rotterdam", via)).isEqualTo(firstSeq + 1);
       assertThat(seqOf(displaced, via)).isEqualTo(2);
     }
+    assertThat(((Report.Board) ask(new Command.Describe(displaced), C)).unchecked())
+        .as("why its half moves cannot be listed")
+        .hasSize(1);
     var part = new Request.Part(displaced, "[]".getBytes(UTF_8));
     var edit = new Request.Edit("s", "c", 1, fleet.server(D).wallMillis(), 0, List.of(part));
     assertTurnedDown(edit, D, Answer.Invalid.Reason.NOT_POSSIBLE, "can only be read");
+    fleet.createBoard("antwerp", A, B, C);
+    byte[] ops = "[{\"op\":\"equip\"}]".getBytes(UTF_8);
+    var parts = List.of(new Request.Part("antwerp", ops), new Request.Part(displaced, ops));
+    var move = new Request.Edit("s", "c", 2, fleet.server(D).wallMillis(), 0, parts);
+    assertTurnedDown(move, D, Answer.Invalid.Reason.NOT_POSSIBLE, "can only be read");
     assertThat(BackupOfFleet.take(fleet).manifest().boards())
         .anyMatch(board -> board.spec().name().equals(displaced) && board.seq() == 2);
     order(new Command.Delete(displaced), A);

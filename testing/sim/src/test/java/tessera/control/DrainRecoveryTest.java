@@ -48,7 +48,6 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "the survivor still has the drain", withExceptions = Violation.class)
   void anUndrainOutlivesALossOfTheDirectory() {
     beginUnchecked(FleetLayout.of(6));
     fleet.runFor(NOTICED);
@@ -64,13 +63,12 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "replicas do not record their pins", withExceptions = Violation.class)
   void aPinOutlivesALossOfTheDirectory() {
     beginUnchecked(FleetLayout.of(6));
     fleet.runFor(NOTICED);
     fleet.crash(C);
     confirm(fleet.createBoard("north", D, E, F), D);
-    fleet.crash(D, E, F); // Too soon for them to have saved their mirrors.
+    fleet.crash(D, E, F); // Too soon for them to have saved that it is founded.
 
     goOnFromCWithout(A, B, D, E, F);
     fleet.restart(D, E, F);
@@ -81,6 +79,29 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
     List<ServerId> pinned =
         Objects.requireNonNull(fleet.server(C).directory().board("north")).settings().pinned();
     Violation.require(pinned.equals(List.of(D, E, F)), "a board stays pinned", "to %s", pinned);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it is ordered again only for 5 s", withExceptions = Violation.class)
+  void aDrainThatMustWaitForAServerOutlivesALossOfTheDirectory() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.createBoard("north", D, E, F);
+    fleet.runFor(NOTICED);
+    // The last that C knows of D and E is that they are down.
+    fleet.crash(D, E);
+    fleet.runFor(AGES);
+    fleet.crash(C);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+    order(new Command.Drain(F), A);
+    fleet.crash(D, E);
+    fleet.runFor(NOTICED);
+
+    goOnFromCWithout(A, B, D, E);
+    fleet.restart(D, E);
+    fleet.runFor(AGES);
+
+    Violation.require(dutyOfF() == Duty.DRAINED, "a confirmed drain stays", "%s", dutyOfF());
   }
 
   private void missOrder(Command command) {

@@ -77,7 +77,7 @@ class EarlyCommitTest extends FleetScenario {
   @Test
   void noMoveIsHalvedIfTheSurvivorHasItsDecision() {
     int aheadOnWest = 0;
-    for (int moves = 20; moves <= 100; moves += 20) {
+    for (int moves = 20; moves <= 100; moves += 5) {
       makeBoards();
       fleet.network().cut(D, E);
       submitMoves(moves);

@@ -90,10 +90,21 @@ final class EditTimesTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing says which of two clocks is right",
-      withExceptions = Violation.class)
   void oneSlowClockMovesNoTimeWhenOnlyTwoServersRun() {
+    requireTheRightTimeBesideASlowClock();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing says which of two steady clocks is right",
+      withExceptions = Violation.class)
+  void norDoesOneThatWasSlowBeforeItWasFirstHeard() {
+    setClocks(Duration.ofSeconds(-200), E);
+
+    requireTheRightTimeBesideASlowClock();
+  }
+
+  private void requireTheRightTimeBesideASlowClock() {
     fleet.runFor(CALM);
     fleet.crash(A, B, C);
     fleet.network().cut(D, F);

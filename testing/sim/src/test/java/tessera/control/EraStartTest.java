@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
@@ -25,6 +26,7 @@ import tessera.group.api.Decree;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
+import tessera.sim.check.Violation;
 import tessera.sim.world.SimulatedFolder;
 
 /** Tests how an issued era begins, and what is left to go on from if it does not. */
@@ -115,6 +117,22 @@ class EraStartTest extends NorthScenario {
 
     confirmAddition("after", F);
     assertThat(groupOn(F).logEra()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a command issues an era", withExceptions = Violation.class)
+  void aBoardGoesOnIfItsSurvivorsRestartOutlastsTheCommand() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.crash(D, E);
+    issueWithoutWaiting(D, E);
+    fleet.crash(F);
+    fleet.runFor(AGES);
+
+    fleet.restart(F);
+    fleet.runFor(AGES);
+
+    Answer edit = add("after", F);
+    Violation.require(edit instanceof Answer.Confirmed, "one command is enough", "%s", edit);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -18,6 +19,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
@@ -147,9 +149,8 @@ class FenceTest extends TwoDirectoriesScenario {
     assertThat(stateVia(C)).contains("working");
   }
 
-  /** The board goes on far below that {@code seq}, so no event can ever follow it. */
   @Test
-  void aWatchOfAnEraThatIsSetAsideDoesNotEndUpLive() {
+  void aWatchOfAnEraThatIsSetAsideGetsALaterSnapshotAndTheEditsAfterIt() {
     strayC(4);
     var events = new ArrayList<Event>();
     watchOnC(new ArrayList<>(), events);
@@ -159,11 +160,16 @@ class FenceTest extends TwoDirectoriesScenario {
     confirm("reunited", C);
     fleet.runFor(AGES);
 
+    List<Event.Snapshot> snapshots =
+        events.stream()
+            .filter(Event.Snapshot.class::isInstance)
+            .map(Event.Snapshot.class::cast)
+            .toList();
+    Event.Snapshot last = snapshots.get(snapshots.size() - 1);
+    assertThat(last.seq()).isGreaterThan(snapshots.get(0).seq());
+    assertThat(last.stateJson()).asString(UTF_8).contains("working").doesNotContain("alone");
     assertThat(events)
-        .filteredOn(it -> it instanceof Event.Stalled || it instanceof Event.Live)
-        .last()
-        .asString()
-        .contains("Stalled");
+        .anyMatch(it -> it instanceof Event.Edit edit && edit.seq() == last.seq() + 1);
   }
 
   /** The first has the fence in its directory's header, and the second only on its own disk. */
@@ -381,21 +387,40 @@ class FenceTest extends TwoDirectoriesScenario {
 
   @Test
   void aStrayAndOneMemberDoNotFenceAWorkingFleet() {
-    beginUnchecked(FleetLayout.of(5));
-    fleet.createBoard("north", A, B, D);
-    confirm("before", A);
-    fleet.runFor(NOTICED);
-    fleet.crash(C);
-    fleet.network().partition(List.of(C, E));
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(allBut(E), DirectoryApp.NAME, true), E);
-    fleet.restart(C);
-    fleet.runFor(AGES);
+    fenceCByAStray();
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
     assertOnlyTheseServe(allBut(E), "before");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restarted member cannot date its fence",
+      withExceptions = Violation.class)
+  void aStrayAndOneMemberThatRestartsDoNotFenceAWorkingFleet() {
+    fenceCByAStray();
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+
+    heal();
+
+    Violation.require(!isFenced(A), "one stray stops no working fleet", "%s is fenced", A);
+  }
+
+  @Test
+  void oneCommandRecoversADirectoryThatHasAdoptedItsDescendant() {
+    strayC(3);
+    heal();
+    adopt(List.of(C), A);
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+
+    order(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), C);
+
+    confirm("again", C);
+    assertThat(stateVia(C)).contains("working");
   }
 
   @Test
@@ -441,6 +466,19 @@ class FenceTest extends TwoDirectoriesScenario {
   }
 
   /** Returns with C still cut off, and both sides edited. */
+  private void fenceCByAStray() {
+    beginUnchecked(FleetLayout.of(5));
+    fleet.createBoard("north", A, B, D);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(C);
+    fleet.network().partition(List.of(C, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(allBut(E), DirectoryApp.NAME, true), E);
+    fleet.restart(C);
+    fleet.runFor(AGES);
+  }
+
   private void strayC(int servers) {
     beginUnchecked(FleetLayout.of(servers));
     fleet.createBoard("north", A, B, C);

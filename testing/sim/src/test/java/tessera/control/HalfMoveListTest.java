@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -19,9 +20,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
+import tessera.api.EditId;
 import tessera.api.HalfMove;
+import tessera.api.MultiBoardStep;
 import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.board.machine.BoardMessage;
 import tessera.directory.DirectoryApp;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
@@ -65,6 +69,52 @@ class HalfMoveListTest extends MovesAcrossLossScenario {
   @Test
   @ExpectedToFail(value = "a backup holds no tallies", withExceptions = Violation.class)
   void aRestoredBoardStillListsItsHalfMoves() {
+    restoreWithAHalfMove();
+
+    var shown = show("west", A);
+    Violation.require(shown.halfMoves().size() == 1, "a half move is listed", "%s", shown);
+  }
+
+  @Test
+  void onlyARestoredBoardSaysThatItsListMayBeIncomplete() {
+    restoreWithAHalfMove();
+    fleet.createBoard("later", A, B, C);
+
+    for (String board : List.of("east", "west")) {
+      assertThat(show(board, A).unchecked()).singleElement().asString().contains("backup");
+    }
+    assertThat(show("later", A).unchecked()).isEmpty();
+  }
+
+  @Test
+  void aBoardWithUncountedMovesNamesABoardThatMayHaveLostThem() {
+    beginWith(64);
+    var id = new EditId("s", "c", 1);
+    byte[] op = "[{\"op\":\"equip\",\"addBerths\":[\"old\"]}]".getBytes(UTF_8);
+    long now = fleet.server(A).wallMillis();
+    var ofFormat10 = new MultiBoardStep.Ask("north", id, now, List.of("east", "north"), 1, op);
+    logOnNorth(ofFormat10);
+    long vote = 1;
+    logOnNorth(new MultiBoardStep.Commit("north", id, vote, vote));
+    assertThat(stateOf("north", A)).contains("\"old\"");
+    assertThat(show("north", A).unchecked()).isEmpty();
+
+    leaveBehind(F);
+    lose(D, E);
+
+    assertThat(show("north", A).unchecked())
+        .extracting(HalfMove.Unchecked::board)
+        .containsExactly("east");
+    assertThat(show("west", A).unchecked()).isEmpty();
+  }
+
+  private void logOnNorth(MultiBoardStep step) {
+    byte[] message = new BoardMessage.Asked(step).toBytes();
+    fleet.server(A).inNextTurn(() -> north.on(A).replica().group().multicast(message));
+    fleet.runFor(Duration.ofMillis(50));
+  }
+
+  private void restoreWithAHalfMove() {
     beginWith(64);
     leaveBehind(I);
     edit("lost", D, east, west);
@@ -75,9 +125,6 @@ class HalfMoveListTest extends MovesAcrossLossScenario {
     beginUnchecked(FleetLayout.of(3));
     BackupOfFleet.restore(backup, fleet);
     fleet.runFor(AGES);
-
-    var shown = show("west", A);
-    Violation.require(shown.halfMoves().size() == 1, "a half move is listed", "%s", shown);
   }
 
   @Test

@@ -7,21 +7,27 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.BoardSpec;
 import tessera.api.Command;
+import tessera.api.KeptCopyName;
 import tessera.api.RecoveredName;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.backup.Backup;
 import tessera.backup.BackupArchive;
+import tessera.backup.BackupManifest;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.check.Violation;
@@ -29,6 +35,7 @@ import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.fleet.SimulatedOperator;
 import tessera.sim.world.SimulatedBuilds;
 import tessera.sim.world.World;
 
@@ -133,11 +140,9 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a kept copy is on one disk, and no drain moves it",
-      withExceptions = Violation.class)
   void aCopyOutlivesTheDiskOfItsDrainedServer() {
-    keepCopyOnD();
+    beginUnchecked(FleetLayout.of(6));
+    makeCopyOnD();
     order(new Command.Drain(D), A);
     fleet.runFor(AGES.multipliedBy(2));
     assertConfirmedEditsAreKept(A);
@@ -250,6 +255,77 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
     assertThat(status(A).keptCopies()).containsExactly(copy);
   }
 
+  @Test
+  void aCopyStaysListedIfItsServerFailsAsSoonAsItIsShown() {
+    beginUnchecked(FleetLayout.of(6));
+    loseAnEditOfD();
+    fleet.restart(D);
+    await(() -> !status(A).keptCopies().isEmpty());
+
+    fleet.crash(D);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).hasSize(1);
+  }
+
+  /**
+   * The copy is new to the backup's second list, which still has the name of its frozen replica.
+   */
+  @Test
+  void aCopyThatIsRenamedDuringABackupIsInIt() {
+    Report.KeptCopy copy = keepCopyOnD();
+    String frozen = KeptCopyName.of(D, "frozen", "north");
+    var former =
+        new Answer.Listing.Entry(
+            new BoardSpec(frozen, copy.app(), 3, "", List.of(), ""), List.of(D));
+    var earlyLists =
+        new ArrayDeque<List<Answer.Listing.Entry>>(List.of(List.of(), List.of(former)));
+    var operator = new SimulatedOperator(fleet, 1);
+    UnaryOperator<Answer> earlier =
+        answer ->
+            answer instanceof Answer.Listing it && !earlyLists.isEmpty()
+                ? new Answer.Listing(
+                    Stream.concat(it.boards().stream().limit(1), earlyLists.remove().stream())
+                        .toList(),
+                    it.servers(),
+                    it.apps(),
+                    it.cluster(),
+                    false)
+                : answer;
+    var saved = new ArrayList<BackupManifest>();
+
+    new Backup(
+            (request, then) -> operator.ask(request, it -> then.accept(earlier.apply(it))),
+            record -> 0,
+            1)
+        .start(saved::add);
+    fleet.runUntil(() -> !saved.isEmpty());
+
+    assertThat(saved.get(0).boards())
+        .extracting(it -> it.spec().name())
+        .containsExactly("north", RecoveredName.restored(copy.board()));
+  }
+
+  @Test
+  void anOrphanIsNotSetAsideWhileItImportsItsHistory() {
+    beginUnchecked(FleetLayout.of(6));
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    confirm("unseen", E);
+    fleet.network().partition(List.of(D, E, F));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
+    order(new Command.Delete("north"), A);
+    north.on(D).replica().setImporting(true);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::server).containsExactly(E, F);
+
+    north.on(D).replica().setImporting(false);
+    fleet.runFor(AGES);
+    assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::server).containsExactly(D, E, F);
+  }
+
   private SimulatedBoard beginWithLongHistory() {
     beginUnchecked(FleetLayout.of(9).withSmallSettings());
     SimulatedBoard north = fleet.createBoard("north", D, E, F);
@@ -274,12 +350,21 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
                     && !page.events().isEmpty());
   }
 
+  /** No other server can take a duplicate of it. */
   private Report.KeptCopy keepCopyOnD() {
     beginUnchecked(FleetLayout.of(6));
+    leaveNoRoomBeside(D, true);
     return makeCopyOnD();
   }
 
   private Report.KeptCopy makeCopyOnD() {
+    loseAnEditOfD();
+    fleet.restart(D);
+    fleet.runFor(AGES);
+    return status(A).keptCopies().get(0);
+  }
+
+  private void loseAnEditOfD() {
     fleet.createBoard("north", D, E, F);
     confirm("before", D);
     fleet.runFor(NOTICED);
@@ -287,9 +372,6 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
     fleet.runFor(NOTICED);
     confirm("unseen", D);
     goOnWithF();
-    fleet.restart(D);
-    fleet.runFor(AGES);
-    return status(A).keptCopies().get(0);
   }
 
   private void goOnWithF() {

@@ -124,6 +124,7 @@ class KeptCopyTest extends TwoSidesScenario {
   @Test
   void aCopyWhoseServerIsDownIsRefusedAndNotDenied() {
     makeBoard();
+    leaveNoRoomBeside(D, true);
     Report.KeptCopy copy = loseAndReturn("lost");
 
     fleet.crash(D);
@@ -290,6 +291,7 @@ class KeptCopyTest extends TwoSidesScenario {
     makeBoard();
     confirmWithoutF("lost");
     acceptLossOfTwo();
+    add("chosen", F);
 
     returnAndAwaitCopy(D, E);
 
@@ -382,6 +384,7 @@ class KeptCopyTest extends TwoSidesScenario {
   @Test
   void aDamagedCopyIsKeptAndReadUpToTheDamage() {
     makeBoard();
+    leaveNoRoomBeside(D, true);
     add("second", D);
     fleet.runFor(NOTICED);
     Report.KeptCopy copy = loseAndReturn("lost");

@@ -70,6 +70,35 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
+  void aLossThatAFastClockHasDatedExpiresNoLaterEditWhenThatTimeComes() {
+    cutOffTheSequencer();
+    fleet.server(D).setClock(100_000);
+    loseTheMajority();
+    fleet.server(D).setClock(0);
+    fleet.runFor(CALM);
+    Request later = edit(1, AURORA, "north");
+
+    fleet.runFor(Duration.ofSeconds(100));
+
+    assertConfirmed(ask(later, D));
+  }
+
+  @Test
+  void aSoleSurvivorsFastClockDoesNotDateItsEdits() {
+    cutOffTheSequencer();
+    fleet.server(D).setClock(50_000);
+    loseTheMajority();
+    var parts = edit(1, AURORA, "north").parts();
+
+    assertConfirmed(
+        ask(new Request.Edit("s", "ines", 1, fleet.server(D).wallMillis(), 0, parts), D));
+
+    long seq = ((Answer.Reached) ask(new Request.Barrier("north"), D)).seq();
+    var page = (Answer.Edits) ask(new Request.History("north", seq - 1, 1), D);
+    assertThat(page.events().get(0).timeMillis()).isLessThan(fleet.server(A).wallMillis() + 2_000);
+  }
+
+  @Test
   void anEditThatASlowServerHasStampedIsRefusedAndNotExpired() {
     cutOffTheSequencer();
     long earlyMillis = fleet.server(A).wallMillis();
@@ -137,6 +166,24 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
+  void aLateCopyOfASettledMoveIsNotRejectedByADeciderThatHasLostIt() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("west", A, B, C);
+    fleet.network().partition(List.of(D));
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north", "west"), E));
+    Request.Edit next = edit(2, annotate("aurora", 1), "north", "west");
+    assertConfirmed(ask(new Request.Edit("s", "ines", 2, next.atMillis(), 1, next.parts()), E));
+    fleet.runFor(CALM);
+    loseTheMajority();
+    fleet.runFor(CALM);
+    Request late = edit(1, AURORA, "north", "west");
+
+    assertThat(ask(late, D)).isInstanceOfAny(Answer.Unknown.class, Answer.Invalid.class);
+    assertThat(ask(late, D)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "only its own time shows that a copy is from before the loss",
       withExceptions = Violation.class)
@@ -155,9 +202,6 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the survivor has forgotten the earlier try",
-      withExceptions = Violation.class)
   void aRetryAfterALongSleepIsNotAppliedBesideTheTryThatASurvivorApplied() {
     Request note = holdANoteThatTheSurvivorApplies();
     Answer first = ask(note, D);

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -63,6 +62,19 @@ final class MaintenanceTest extends FleetScenario {
     fleet.createBoard("north", D, E, F);
 
     boolean mayStopD = boardsThatNeed(D).isEmpty();
+    boolean mayStopE = boardsThatNeed(E).isEmpty();
+
+    assertThat(mayStopD && mayStopE).as("both may stop").isFalse();
+  }
+
+  @Test
+  void aClaimCoversAProcessThatHasNotRegisteredYet() {
+    begin(6, 6);
+    fleet.createBoard("north", D, E, F);
+    fleet.restart(D);
+
+    boolean mayStopD = boardsThatNeed(D).isEmpty();
+    fleet.runFor(Duration.ofSeconds(2));
     boolean mayStopE = boardsThatNeed(E).isEmpty();
 
     assertThat(mayStopD && mayStopE).as("both may stop").isFalse();
@@ -151,7 +163,6 @@ final class MaintenanceTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "a yes is kept only in memory", withExceptions = Violation.class)
   void aYesOutlivesARestartOfTheDirectorysMembers() {
     begin(9, 6);
     fleet.createBoard("north", D, E, F);

@@ -10,8 +10,11 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
@@ -46,5 +49,28 @@ final class MinorityLookupTest extends FleetScenario {
         "a server that is cut off refuses promptly",
         "it took %s",
         Duration.ofNanos(longestNanos));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first keeper's answer is awaited for the whole timeout",
+      withExceptions = Violation.class)
+  void aLookupOverSlowLinksIsRefusedPromptlyAsTheDirectoryFails() {
+    begin(1, 14, 7);
+    fleet.runFor(CALM);
+    List<ServerId> others = fleet.serverIds().subList(3, 14);
+    for (ServerId from : fleet.serverIds()) {
+      fleet.serverIds().forEach(to -> fleet.network().delay(from, to, ofMillis(100).toNanos()));
+    }
+    fleet.runFor(CALM);
+    SimulatedClient planner = fleet.planner("omar").withTimeout(ofSeconds(5)).withAttempts(1);
+    var read = new Request.Read("unknown", OptionalLong.empty());
+
+    fleet.crash(A, B);
+    List<Submission> sent = others.stream().map(it -> planner.send(read, it)).toList();
+    fleet.runFor(ofSeconds(1));
+
+    long open = sent.stream().filter(it -> !it.isAnswered()).count();
+    Violation.require(open == 0, "a server that is cut off refuses promptly", "%d wait", open);
   }
 }

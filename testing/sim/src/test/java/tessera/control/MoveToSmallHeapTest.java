@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.sim.check.Violation;
@@ -122,6 +121,38 @@ class MoveToSmallHeapTest extends FleetScenario {
   }
 
   @Test
+  void aBoardThatGrowsAndShrinksWhileItIsBeingCopiedStillMoves() {
+    begin(1, 4);
+    restartWithHeap(3 * HEAP_BYTES);
+    SimulatedBoard board = largeBoard(0);
+    for (int i = 0; i < 20; i++) {
+      apply(board, IntStream.range(0, 10).mapToObj(call -> Ops.annotate("c" + call, 4_000)));
+    }
+    fleet.network().narrow(D, 200_000);
+    fleet.crash(C);
+    fleet.runFor(Duration.ofSeconds(2));
+    order(new Command.Drain(C), A);
+    await(() -> board.isOn(D) && board.on(D).seq() > 0);
+
+    for (int first = 100; first < 1_100; first += 10) {
+      apply(
+          board,
+          IntStream.range(first, first + 10)
+              .boxed()
+              .flatMap(
+                  i -> Stream.of(Ops.book("c" + i, "B1", i, i + 1), Ops.annotate("c" + i, 4_000))));
+    }
+    fleet.runFor(Duration.ofMillis(200));
+    for (int first = 100; first < 1_100; first += 100) {
+      apply(board, IntStream.range(first, first + 100).mapToObj(i -> Ops.cancel("c" + i)));
+    }
+    fleet.runFor(Duration.ofMinutes(2));
+
+    assertThat(board.roster()).contains(D);
+    assertThat(status(A).troubles()).isEmpty();
+  }
+
+  @Test
   void aRepairMayUseTheLastOfTheRoom() {
     begin(1, 4);
     restartWithHeap(HEAP_BYTES / 2);
@@ -166,9 +197,6 @@ class MoveToSmallHeapTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the directory moves no board for lack of memory",
-      withExceptions = Violation.class)
   void aBoardThatARepairHasPutOnASmallHeapGrowsAgainOnceALargeServerJoins() {
     begin(1, 5, E);
     restartWithHeap(700 << 10);

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -20,6 +21,7 @@ import tessera.api.Request;
 import tessera.directory.DirectoryApp;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
 
 /** Shows the known issues of recovering from a loss. Only each test's last check may fail. */
 final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
@@ -41,9 +43,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the last era goes on even if nobody has edited it",
-      withExceptions = Violation.class)
   void anUneditedSurvivorTakesNoConfirmedEditOffItsBoard() {
     beginWithNorth();
     fleet.network().partition(List.of(D, E));
@@ -81,9 +80,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the board goes on below the seq that the watcher has seen",
-      withExceptions = Violation.class)
   void aWatchOfAnEraThatIsSetAsideGoesOn() {
     beginUnchecked(FleetLayout.of(4));
     fleet.createBoard("north", A, B, C);
@@ -106,6 +102,52 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
 
     Event last = events.get(events.size() - 1);
     Violation.require(!(last instanceof Event.Stalled), "a watch goes on or ends", "%s", last);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a board cannot check a watcher's seq", withExceptions = Violation.class)
+  void aWatcherWithAnInventedSeqDoesNotChangeTheBoard() {
+    beginWithNorth();
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
+    var server = fleet.server(D);
+
+    server.inNextTurn(
+        () ->
+            server
+                .service()
+                .watch("north", OptionalLong.of(1L << 30), false, unused -> {}, unused -> {}));
+    fleet.runFor(AGES);
+
+    long seq =
+        ((Answer.Found) ask(new Request.Read("north", OptionalLong.empty()), D)).snapshot().seq();
+    Violation.require(seq == 1, "a reader changes no board", "its seq is %s", seq);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a lane hears only its own peers' clocks",
+      withExceptions = Violation.class)
+  void aSoleSurvivorsFastClockDatesNoEditOnAnyLane() {
+    beginUnchecked(FleetLayout.of(6).withLanes(2));
+    List<String> boards = List.of("east", "north", "south", "west");
+    boards.forEach(board -> fleet.createBoard(board, D, E, F));
+    fleet.runFor(NOTICED);
+    fleet.server(D).setClock(50_000);
+    fleet.crash(E, F);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(E, F), Command.ALL_BOARDS, true), A);
+    fleet.runFor(NOTICED);
+
+    for (String board : boards) {
+      var part = new Request.Part(board, ("[" + Ops.addBerth("late") + "]").getBytes(UTF_8));
+      var edit = new Request.Edit("s", "ines", 1, fleet.server(D).wallMillis(), 0, List.of(part));
+      long seq = ((Answer.Confirmed) ask(edit, D)).seqs().getOrDefault(board, 0L);
+      var page = (Answer.Edits) ask(new Request.History(board, seq - 1, 1), D);
+      long lead = page.events().get(0).timeMillis() - fleet.server(A).wallMillis();
+      Violation.require(lead < 2_000, "one clock moves no time", "%s ms ahead", lead);
+    }
   }
 
   private void beginWithNorth() {

@@ -3,9 +3,7 @@ package tessera.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.check.Violation.require;
-import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
-import static tessera.sim.fleet.Ops.ifVersion;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -13,14 +11,16 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
-import tessera.api.Command;
 import tessera.api.Request;
 import tessera.sim.check.Violation;
+import tessera.sim.fleet.Ops;
 
 /** Shows the known wrong answers to edits. Only each test's last check may fail. */
 final class OpenWrongAnswersTest extends NorthScenario {
@@ -65,40 +65,25 @@ final class OpenWrongAnswersTest extends NorthScenario {
 
   @Test
   @ExpectedToFail(
-      value = "an outcome is deleted with its decider",
+      value = "a copy without a time looks new once its outcome is forgotten",
       withExceptions = Violation.class)
-  void aResentMoveGetsItsOutcomeAfterItsFirstBoardIsDeleted() {
+  void anEditWithoutATimeIsAppliedOnceHoweverLateItIsResent() {
     beginWithNorthOn(3, A, B, C);
-    fleet.createBoard("west", A, B, C);
-    Request move = edit(1, AURORA, "north", "west");
-    Answer first = ask(move, A);
+    Request.Edit edit = edit(1, AURORA + "," + Ops.cancel("aurora"), "north");
+    Answer first = askWithoutATime(edit);
     assertConfirmed(first);
-    order(new Command.Delete("north"), A);
-    fleet.runFor(CALM);
+    for (int minute = 0; minute < 13; minute++) {
+      fleet.runFor(Duration.ofMinutes(1));
+      confirmAddition("later" + minute, A);
+    }
 
-    Answer again = ask(move, A);
+    Answer late = askWithoutATime(edit);
 
-    require(again.equals(first), "a resend gets the first outcome", "%s", again);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the board has forgotten what a settled edit's version was",
-      withExceptions = Violation.class)
-  void aReusedNameThatDiffersOnlyInASettledVersionIsNotConfirmed() {
-    beginWithNorthOn(3, A, B, C);
-    assertConfirmed(ask(edit(1, AURORA, "north"), A));
-    assertConfirmed(ask(edit(2, annotate("aurora", 1), "north"), A));
-    assertConfirmed(ask(thirdEditIfWrittenBy(2), A));
-
-    Answer other = ask(thirdEditIfWrittenBy(1), A);
-
-    require(!(other instanceof Answer.Confirmed), "no edit gets another's outcome", "%s", other);
-  }
-
-  private Request thirdEditIfWrittenBy(long n) {
-    Request.Edit plain = edit(3, ifVersion(-n, annotate("aurora", 2)), "north");
-    return new Request.Edit("s", "ines", 3, plain.atMillis(), 2, plain.parts(), 2, false);
+    require(
+        late.equals(first) || late instanceof Answer.Invalid,
+        "an edit is applied once",
+        "%s",
+        late);
   }
 
   private Request.Edit edit(long n, String op, String... boards) {
@@ -109,5 +94,16 @@ final class OpenWrongAnswersTest extends NorthScenario {
 
   private static void assertConfirmed(Answer answer) {
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private Answer askWithoutATime(Request.Edit edit) {
+    var answers = new ArrayList<Answer>();
+    fleet
+        .server(A)
+        .connect(() -> {})
+        .orElseThrow()
+        .submitUnstamped(edit, CALM.toNanos(), answers::add);
+    fleet.runUntil(() -> !answers.isEmpty());
+    return answers.get(0);
   }
 }

@@ -152,4 +152,41 @@ final class ReadinessTest extends FleetScenario {
   private boolean isReady(ServerId server) {
     return fleet.server(server).isReady();
   }
+
+  @Test
+  void aNewDiskWaitsForTheAuditLog() {
+    begin(1, 4);
+    var audit = new SlowAuditCopies();
+    fleet.wipe(D);
+    fleet.restart(D);
+    fleet.server(D).node(0).useAuditCopies(audit);
+    fleet.runFor(CALM);
+    order(new Command.Drain(D), A);
+    fleet.runFor(CALM);
+    assertThat(fleet.server(D).isReady()).isFalse();
+    assertThat(status(A).cleared()).isEmpty();
+
+    audit.areMade = true;
+    fleet.server(D).inNextTurn(audit.listener);
+    fleet.runFor(CALM);
+
+    assertThat(fleet.server(D).isReady()).isTrue();
+    assertThat(status(A).cleared()).containsExactly(D);
+  }
+
+  private static final class SlowAuditCopies implements AuditCopies {
+    boolean areMade;
+    Runnable listener = () -> {};
+
+    @Override
+    public boolean areRefilled(Runnable onRefilled) {
+      listener = onRefilled;
+      return areMade;
+    }
+
+    @Override
+    public boolean arePassedOn() {
+      return areMade;
+    }
+  }
 }

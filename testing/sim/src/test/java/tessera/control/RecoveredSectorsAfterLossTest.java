@@ -8,15 +8,53 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Request;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
 
 final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   @Test
   void theEditsThatTheSurvivorCouldNotReadBecomeAKeptCopy() {
     beginUnchecked(FleetLayout.of(6));
     fleet.createBoard("north", D, E, F);
+
+    recoverSectorsAfterALoss();
+
+    assertThat(keptStatesOf("north", A)).singleElement().asString().contains("berth39");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a copy from an image of the log has no edits from before its checkpoint",
+      withExceptions = Violation.class)
+  void thatCopyHasItsWholeHistory() {
+    beginUnchecked(FleetLayout.of(6).withSmallSettings().withOrdinaryLog());
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    String[] large = {Ops.book("c", "B1", 0, 5), Ops.annotate("c", 700), Ops.cancel("c")};
+    for (int i = 0; i < 40; i++) {
+      fleet.runUntil(fleet.planner("ines").settling().via(F).submit(north, large)::isConfirmed);
+    }
+
+    recoverSectorsAfterALoss();
+
+    String copy = status(A).keptCopies().get(0).board();
+    for (long after = 0; after < 80; after++) {
+      Answer page = ask(new Request.History(copy, after, 1), A);
+      Violation.require(
+          page instanceof Answer.Edits found && found.events().size() == 1,
+          "a kept copy has its history",
+          "after %d: %s",
+          after,
+          page);
+    }
+  }
+
+  private void recoverSectorsAfterALoss() {
     for (int i = 0; i < 40; i++) {
       assertThat(add("berth" + i, F)).isInstanceOf(Answer.Confirmed.class);
     }
@@ -33,7 +71,5 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
     fleet.server(F).disk().recoverSectors();
     fleet.restart(F);
     fleet.runFor(AGES);
-
-    assertThat(keptStatesOf("north", A)).singleElement().asString().contains("berth39");
   }
 }

@@ -36,7 +36,7 @@ import tessera.sim.world.SimulatedFolder;
 
 /**
  * Tests boards that have had more than one accepted loss, mostly mistaken. The era that was issued
- * last goes on, and every other confirmed edit stays readable in a kept copy.
+ * last goes on, and every other confirmed edit is redone on it or stays readable in a kept copy.
  */
 class RepeatedLossTest extends TwoSidesScenario {
   private static final GroupId NORTH = new GroupId(1);
@@ -79,7 +79,9 @@ class RepeatedLossTest extends TwoSidesScenario {
     heal();
 
     assertNorthGoesOnWith(
-        isEditedBetween ? new String[] {"before", "between"} : new String[] {"before"});
+        isEditedBetween
+            ? new String[] {"before", "working", "between"}
+            : new String[] {"before", "working"});
   }
 
   @Test
@@ -130,7 +132,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.runFor(Duration.ofSeconds(pauseSeconds));
     heal();
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "working");
   }
 
   @Test
@@ -143,7 +145,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     restartGAndHApartAndLetThemMeetTheOthers();
     heal();
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "working");
   }
 
   @Test
@@ -228,7 +230,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.runFor(AGES);
     heal();
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "missed");
   }
 
   /** E alone has logged an edit, and applies it in the place that F's last edit has. */
@@ -260,7 +262,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "missed");
   }
 
   @ParameterizedTest
@@ -285,7 +287,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.restart(sequencer);
     heal();
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "missed");
     assertThat(north.replicas()).allMatch(replica -> replica.group().roster().era() == era);
   }
 
@@ -298,8 +300,8 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.network().heal();
     fleet.runFor(NOTICED.multipliedBy(3));
 
-    assertNorthGoesOnWith("before");
-    assertThat(stateOf("east", D)).doesNotContain("missed", "chosen");
+    assertNorthGoesOnWith("before", "missed");
+    assertThat(stateOf("east", D)).contains("missed").doesNotContain("chosen");
   }
 
   @ParameterizedTest
@@ -315,7 +317,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertNoMoveIsOnEitherBoard(isEastEditedSince);
+    assertOnlyTheFirstErasMoveIsOnBothBoards(isEastEditedSince);
   }
 
   @ParameterizedTest
@@ -331,7 +333,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertNoMoveIsOnEitherBoard(isEastEditedSince);
+    assertOnlyTheFirstErasMoveIsOnBothBoards(isEastEditedSince);
   }
 
   @Test
@@ -343,7 +345,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before", "missed", "working");
   }
 
   @Test
@@ -355,7 +357,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "missed");
   }
 
   @Test
@@ -369,7 +371,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertTurnedDown(new Command.Vouch(G, "north", true), G, NOT_POSSIBLE, "has a majority");
     fleet.runFor(AGES);
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "missed");
   }
 
   /** The edit is rejected, since the berth exists. */
@@ -518,9 +520,9 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertThat(add("late", D)).isInstanceOf(Answer.Refused.class);
   }
 
-  private void assertNoMoveIsOnEitherBoard(boolean isEastEditedSince) {
-    assertThat(stateVia(D)).contains("before").doesNotContain("missed", "chosen");
-    assertThat(stateOf("east", D)).doesNotContain("missed", "chosen");
+  private void assertOnlyTheFirstErasMoveIsOnBothBoards(boolean isEastEditedSince) {
+    assertThat(stateVia(D)).contains("before").contains("missed").doesNotContain("chosen");
+    assertThat(stateOf("east", D)).contains("missed").doesNotContain("chosen");
     assertThat(stateOf("east", D).contains("working")).isEqualTo(isEastEditedSince);
     assertConfirmedEditsAreKept(D);
   }

@@ -1,6 +1,7 @@
 package tessera.control;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
 import static tessera.group.api.SetAsideCopy.Cause.DECLARED_LOST;
@@ -147,11 +148,13 @@ class SetAsideTest extends FleetScenario {
     fleet.restart(D);
     letPass(Duration.ofDays(8));
 
-    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
-    assertThat(status(A).servers())
-        .filteredOn(server -> server.vitals() != null && server.vitals().lostCopies() == 1)
-        .extracting(Report.Server::name)
-        .containsExactly(D, E);
+    Report.Fleet status = status(A);
+    for (Report.Server server : status.servers()) {
+      long held =
+          status.keptCopies().stream().filter(it -> it.holders().contains(server.name())).count();
+      assertThat(requireNonNull(server.vitals()).lostCopies()).isEqualTo(held);
+      assertThat(fleet.server(server.name()).metric("set_aside_lost_copies")).isEqualTo(held);
+    }
     assertThat(status(A).keptCopies()).extracting(Report.KeptCopy::server).containsExactly(D, E);
     assertSalvaged(D, DECLARED_LOST);
   }
@@ -398,7 +401,9 @@ class SetAsideTest extends FleetScenario {
   private void assertSalvaged(ServerId server, SetAsideCopy.Cause cause) {
     Log log = OfflineLog.of(fleet.server(server));
     List<SetAsideCopy> copies =
-        SetAsideCopy.allIn(log).stream().filter(copy -> copy.name().equals("north")).toList();
+        SetAsideCopy.allIn(log).stream()
+            .filter(copy -> copy.name().equals("north") && !copy.isDuplicate())
+            .toList();
     assertThat(copies).extracting(SetAsideCopy::cause).containsExactly(cause);
     Salvage.Result salvaged = Salvage.of(copies.get(0), log, APPS).orElseThrow();
     assertThat(salvaged.isWhole()).isTrue();

@@ -12,8 +12,12 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
 import tessera.sim.fleet.Submission;
@@ -30,20 +34,38 @@ final class ShutdownAmidMovesTest extends FleetScenario {
     assertThatMovesOutlast(G, 0);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "members with such disks count as out of touch at times",
+      withExceptions = Violation.class)
+  void noMoveIsAbortedBesideVerySlowDisks() {
+    stopAmidMoves(D, 0, 600);
+
+    List<Answer> aborted =
+        edits.stream()
+            .map(Submission::lastAnswer)
+            .filter(it -> it instanceof Answer.Rejected no && no.reason().equals("aborted"))
+            .toList();
+    Violation.require(aborted.isEmpty(), "a clean stop fails no edit", "%s", aborted);
+  }
+
   private void assertThatMovesOutlast(ServerId leaver, long noticeNanos) {
+    stopAmidMoves(leaver, noticeNanos, 320);
+    assertThat(edits).allMatch(Submission::isConfirmed);
+  }
+
+  private void stopAmidMoves(ServerId leaver, long noticeNanos, long syncMillis) {
     begin(1, 9);
     SimulatedBoard east = fleet.createBoard("east", D, E, F);
     SimulatedBoard north = fleet.createBoard("north", G, H, B);
     fleet.runFor(CALM);
-    fleet.servers().forEach(server -> server.disk().slowDown(MILLISECONDS.toNanos(320)));
+    fleet.servers().forEach(server -> server.disk().slowDown(MILLISECONDS.toNanos(syncMillis)));
 
     keepMoving(east, north, 40);
     fleet.server(leaver).terminate(noticeNanos, () -> {});
     keepMoving(east, north, 80);
     fleet.runUntil(() -> !fleet.server(leaver).isUp());
     fleet.runUntil(() -> edits.stream().allMatch(Submission::isAnswered));
-
-    assertThat(edits).allMatch(Submission::isConfirmed);
   }
 
   private void keepMoving(SimulatedBoard from, SimulatedBoard to, int moves) {

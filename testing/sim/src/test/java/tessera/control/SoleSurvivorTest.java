@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -126,9 +125,10 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     adopt(List.of(C), A);
     assertReunitedWith("before", "after", "later");
     assertThat(fleet.server(C).metric("set_aside_copies")).isEqualTo(2);
+    // A removed server is listed only until its kept copy has moved.
+    assertThat(keptStatesOf("north", C)).singleElement().asString().contains("alone");
     assertThat(status(C).servers())
-        .hasSize(4)
-        .filteredOn(server -> !server.state().equals("removed"))
+        .noneMatch(server -> server.state().equals("removed"))
         .hasSize(story.endsWith("not removed") ? 4 : 3);
   }
 
@@ -408,7 +408,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     confirm("third", F);
     fleet.restart(D, E);
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before", "third");
+    assertNorthGoesOnWith("before", "second", "third");
   }
 
   /** They cannot know that they were declared lost, so the harm can only be bounded. */
@@ -435,7 +435,6 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "its old disk may be all that is left", withExceptions = Violation.class)
   void aSoleSurvivorTakesNoVouchForADiskThatItKnowsToBeOld() {
     beginUnchecked(3);
     fleet.createBoard("north", A, B, C);
@@ -458,6 +457,9 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     Answer edit = add("again", C);
     Violation.require(
         !(edit instanceof Answer.Confirmed), "an old disk confirms nothing", "%s", edit);
+
+    goOnWithout(List.of(A, B, C), C);
+    confirm("in a new era", C);
   }
 
   /** Returns as soon as F works alone. The directory lets the board grow a moment later. */

@@ -78,7 +78,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void suchMovesAreOnNoBoardEvenIfNoSurvivorWasEdited() {
+  void suchMovesAreRedoneIfNoSurvivorWasEdited() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -86,8 +86,8 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
     meet();
 
-    assertThat(boardsWith("first")).isEmpty();
-    assertThat(boardsWith("second")).isEmpty();
+    assertThat(boardsWith("first")).containsExactly("east", "north");
+    assertThat(boardsWith("second")).containsExactly("east", "south");
   }
 
   @Test
@@ -101,7 +101,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     meet();
 
     assertThat(boardsWith("early")).containsExactly("east", "north");
-    assertThat(boardsWith("late")).isEmpty();
+    assertThat(boardsWith("late")).containsExactly("east", "south");
   }
 
   @Test
@@ -114,6 +114,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     LOST.forEach(server -> fleet.network().cut(server, I));
     List.of(A, B, C, F).forEach(server -> fleet.network().repair(server, I));
     part();
+    edit("also chosen", I, east);
     edit("chosen", F, north);
 
     meet();
@@ -138,7 +139,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void aMoveIsOnNoBoardIfTheRivalOfAnUneditedSurvivorReturnsLater() {
+  void aMoveIsRedoneIfTheRivalOfAnUneditedSurvivorReturnsLater() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -146,8 +147,8 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
     meetEastBeforeNorth();
 
-    assertThat(boardsWith("first")).isEmpty();
-    assertThat(boardsWith("plain")).isEmpty();
+    assertThat(boardsWith("first")).containsExactly("east", "north");
+    assertThat(boardsWith("plain")).containsExactly("east");
   }
 
   @Test
@@ -164,7 +165,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void aMoveIsOnNoBoardThoughOneSurvivorIsDownAtTheMeeting() {
+  void aMoveIsRedoneThoughOneSurvivorIsDownAtTheMeeting() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -178,7 +179,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     fleet.restart(F);
     meet();
 
-    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("first")).containsExactly("east", "north");
   }
 
   @Test
@@ -215,7 +216,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
       meet();
 
       assertThat(boardsWith("early")).containsExactly("east", "north");
-      assertThat(boardsWith("plain")).isEmpty();
+      assertThat(boardsWith("plain")).containsExactly("east");
     }
   }
 
@@ -229,7 +230,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     meet();
 
     assertThat(boardsWith("early")).containsExactly("east", "north");
-    assertThat(boardsWith("plain")).isEmpty();
+    assertThat(boardsWith("plain")).containsExactly("east");
   }
 
   /** East's superseded era meets the survivors before north's does. */
@@ -269,7 +270,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
   /** North's working side has applied nothing new, because an earlier move is in doubt there. */
   @Test
-  void aShareThatStillWaitsForItsTurnInASupersededEraIsOnNoBoard() {
+  void aShareThatStillWaitsForItsTurnInASupersededEraIsNotHalved() {
     beginWith(64);
     SimulatedBoard central = fleet.createBoard("central", A, B, C);
     fleet.runFor(NOTICED);
@@ -280,15 +281,18 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     part();
     LOST.forEach(fleet::resume);
     fleet.runFor(Duration.ofMillis(800));
-    submit("first", G, east, north);
+    var first = submit("first", G, east, north);
     edit("plain", G, east);
     fleet.runFor(NOTICED);
+    assertThat(first.isConfirmed()).isFalse();
     assertThat(north.on(D).replica().holds()).hasSize(2);
 
     meet();
 
-    assertThat(boardsWith("plain")).isEmpty();
-    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("plain")).containsExactly("east");
+    // It was unconfirmed when the sides met, so it may be redone or not.
+    assertThat(boardsWith("first")).isIn(List.of(), List.of("east", "north"));
+    assertThat(first.isConfirmed() && boardsWith("first").isEmpty()).isFalse();
   }
 
   @Test

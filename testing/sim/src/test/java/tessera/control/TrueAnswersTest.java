@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.MALFORMED;
 import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
+import static tessera.api.Answer.Invalid.Reason.SETTLED;
 import static tessera.sim.check.Violation.require;
 import static tessera.sim.fleet.Ops.annotate;
 import static tessera.sim.fleet.Ops.book;
@@ -20,15 +21,18 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
 import tessera.board.machine.BoardRefusals;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
 /** Tests that final answers are true and stay so, and that hopeless requests get one. */
 final class TrueAnswersTest extends NorthScenario {
   private static final String BOOKING = book("aurora", "B1", 0, 1000);
+  private static final String NOTHING = "{\"op\":\"equip\"}";
 
   @Test
   void aMoveToADeletedBoardIsAbortedAtMostOnceByAServerThatHasCachedItsRoute() {
@@ -70,6 +74,103 @@ final class TrueAnswersTest extends NorthScenario {
 
     fleet.serverIds().forEach(via -> assertThat(ask(move(1, BOOKING), via)).isEqualTo(first));
     assertTurnedDown(move(2, BOOKING), A, NO_SUCH_BOARD, "north");
+  }
+
+  @Test
+  void aResentMoveGetsItsOutcomeWhileAnyOfItsBoardsExists() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("east", A, B, C);
+    fleet.createBoard("west", A, B, C);
+    Request move = move(1, 0, BOOKING, "east", "north", "west");
+    Answer first = ask(move, A);
+    assertThat(first).isInstanceOf(Answer.Confirmed.class);
+
+    for (String board : List.of("east", "north")) {
+      order(new Command.Delete(board), A);
+
+      fleet.serverIds().forEach(via -> assertThat(ask(move, via)).isEqualTo(first));
+      assertTurnedDown(move(2, 0, BOOKING, "east", "north", "west"), A, NO_SUCH_BOARD, "");
+      assertTurnedDown(move(1, 0, NOTHING, "east", "north", "west"), A, NO_SUCH_BOARD, "");
+    }
+    fleet.restart(A, B, C);
+    fleet.runFor(CALM);
+    assertThat(ask(move, A)).isEqualTo(first);
+  }
+
+  @Test
+  void aDeletionWaitsUntilAVoterHasTakenOverTheOutcome() {
+    Request move = confirmAMoveAndStopItsVoter();
+
+    assertThat(ask(new Command.Delete("east"), A)).isInstanceOf(Answer.Unknown.class);
+    fleet.restart(D, E, F);
+    fleet.runFor(CALM);
+
+    assertTurnedDown(new Request.Barrier("east"), A, NO_SUCH_BOARD, "east");
+    assertThat(ask(move, A)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void itWaitsOnlyUntilTheMoveHasExpired() {
+    confirmAMoveAndStopItsVoter();
+
+    ask(new Command.Delete("east"), A);
+    fleet.runFor(Duration.ofMinutes(6).plus(CALM));
+
+    assertTurnedDown(new Request.Barrier("east"), A, NO_SUCH_BOARD, "east");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a deletion does not wait for a board that is written off",
+      withExceptions = Violation.class)
+  void aVoterThatWasWrittenOffMeanwhileKnowsTheOutcomeToo() {
+    Request move = confirmAMoveAndStopItsVoter();
+    order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
+    order(new Command.Delete("east"), A);
+    fleet.restart(D, E, F);
+    fleet.runFor(CALM);
+
+    Answer again = ask(move, A);
+
+    require(again instanceof Answer.Confirmed, "a resend gets the first outcome", "%s", again);
+  }
+
+  private Request confirmAMoveAndStopItsVoter() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("east", A, B, C);
+    Request move = move(1, BOOKING);
+    assertThat(ask(move, A)).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(CALM);
+    fleet.crash(D, E, F);
+    fleet.runFor(CALM);
+    return move;
+  }
+
+  @Test
+  void aMoveThatOnlyAVoterKnowsToBeSettledIsNotAborted() {
+    beginWithNorthOn(3, A, B, C);
+    fleet.createBoard("east", A, B, C);
+    fleet.createBoard("inner", A, B, C);
+    assertThat(ask(move(2, 1, NOTHING, "inner", "north"), A)).isInstanceOf(Answer.Confirmed.class);
+    fleet.runFor(CALM);
+    Request late = move(1, BOOKING);
+
+    assertThat(ask(late, A)).isInstanceOf(Answer.Unknown.class);
+    assertTurnedDown(late, A, SETTLED, "settled");
+  }
+
+  @Test
+  void aReusedNameThatDiffersOnlyInASettledVersionIsNotConfirmed() {
+    beginWithNorthOn(3, A, B, C);
+    seqOf(ask(edit(1, 0, 0, BOOKING), A));
+    seqOf(ask(edit(2, 0, 0, annotate("aurora", 1)), A));
+    Request third = edit(3, 2, 2, ifVersion(-2, annotate("aurora", 2)));
+    long seq = seqOf(ask(third, A));
+
+    Answer other = ask(edit(3, 2, 2, ifVersion(-1, annotate("aurora", 2))), A);
+
+    assertThat(other).isInstanceOf(Answer.Refused.class);
+    assertThat(seqOf(ask(third, A))).isEqualTo(seq);
   }
 
   @Test
@@ -141,13 +242,7 @@ final class TrueAnswersTest extends NorthScenario {
 
   @Test
   void anEditWithARelativeVersionIsRecognizedAfterALossHasRenumberedIt() {
-    beginWithNorthOn(6, D, E, F);
-    fleet.network().partition(List.of(D));
-    beginAsking(edit(1, 0, 0, BOOKING), D);
-    fleet.runFor(Duration.ofMillis(10));
-    beginAsking(amendment(1, -1), D);
-    fleet.runFor(NOTICED);
-    loseTheMajority();
+    surviveWithABookingAndItsAmendment();
 
     long seq = seqOf(ask(edit(1, 0, 0, BOOKING), D));
 
@@ -155,6 +250,10 @@ final class TrueAnswersTest extends NorthScenario {
     assertThat(seqOf(ask(amendment(0, seq), D))).isEqualTo(seq + 1);
     assertThat(ask(edit(2, 0, 0, ifVersion(seq, annotate("aurora", 9))), D))
         .isEqualTo(BoardRefusals.REUSED);
+    long toldByTheLostServers = 7;
+    assertThat(seqOf(ask(amendment(0, toldByTheLostServers), D))).isEqualTo(seq + 1);
+    assertThat(ask(amendment(0, seq + 1), D)).isEqualTo(BoardRefusals.REUSED);
+    assertThat(ask(amendment(1, -99), D)).isInstanceOf(Answer.Refused.class);
   }
 
   @Test
@@ -170,6 +269,29 @@ final class TrueAnswersTest extends NorthScenario {
     fleet.runFor(CALM);
 
     order(new Command.Delete("north"), D);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the lost servers may have confirmed its predecessor under either number",
+      withExceptions = Violation.class)
+  void aReusedNameThatDiffersOnlyInALostVersionIsNotConfirmed() {
+    surviveWithABookingAndItsAmendment();
+    seqOf(ask(amendment(0, 7), D));
+
+    Answer other = ask(amendment(0, 8), D);
+
+    require(!(other instanceof Answer.Confirmed), "no edit gets another's outcome", "%s", other);
+  }
+
+  private void surviveWithABookingAndItsAmendment() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.network().partition(List.of(D));
+    beginAsking(edit(1, 0, 0, BOOKING), D);
+    fleet.runFor(Duration.ofMillis(10));
+    beginAsking(amendment(1, -1), D);
+    fleet.runFor(NOTICED);
+    loseTheMajority();
   }
 
   private void loseTheMajority() {
@@ -196,8 +318,12 @@ final class TrueAnswersTest extends NorthScenario {
   }
 
   private Request.Edit move(long n, String op) {
-    var parts = List.of(part("east", op), part("north", op));
-    return new Request.Edit("s", "ines", n, fleet.server(A).wallMillis(), 0, parts);
+    return move(n, 0, op, "east", "north");
+  }
+
+  private Request.Edit move(long n, long settled, String op, String... boards) {
+    var parts = Stream.of(boards).map(board -> part(board, op)).toList();
+    return new Request.Edit("s", "ines", n, fleet.server(A).wallMillis(), settled, parts);
   }
 
   private static Request.Part part(String board, String op) {

@@ -115,6 +115,14 @@ abstract class TwoSidesScenario extends FleetScenario {
         .toList();
   }
 
+  /** Sets whether the servers other than this one lack the room for another's kept copy. */
+  void leaveNoRoomBeside(ServerId holder, boolean isFull) {
+    fleet.servers().stream()
+        .filter(server -> !server.id().equals(holder))
+        .flatMap(server -> server.folder().disks().stream())
+        .forEach(disk -> disk.archive().reportNoFreeSpace(isFull));
+  }
+
   void assertEveryServerShows(String... berths) {
     fleet.serverIds().forEach(via -> assertThat(stateVia(via)).contains(berths));
   }

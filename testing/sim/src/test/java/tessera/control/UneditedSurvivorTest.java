@@ -25,13 +25,13 @@ import tessera.sim.fleet.Submission;
 /** Tests the meeting of a survivor, F, with the working majority that it was told is lost. */
 class UneditedSurvivorTest extends TwoSidesScenario {
   @Test
-  void theSurvivorGoesOnAlthoughOnlyTheOtherSideHasConfirmedEdits() {
+  void theSurvivorGoesOnWithTheEditsThatOnlyTheOtherSideHasConfirmed() {
     goOnFromF("ABCF", "north");
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "working");
     assertThat(add("later", F)).isInstanceOf(Answer.Confirmed.class);
   }
 
@@ -60,7 +60,7 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     order(new Command.AdoptServers(List.of(B, C, D, E), false, true), F);
     fleet.runFor(AGES);
 
-    assertNorthGoesOnWith("before");
+    assertNorthGoesOnWith("before", "working");
     assertThat(add("later", F)).isInstanceOf(Answer.Confirmed.class);
   }
 
@@ -73,19 +73,19 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     fleet.runFor(AGES);
 
     assertNorthGoesOnWith("before", "chosen");
-    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
+    assertThat(status(A).keptCopies()).filteredOn(it -> it.server().equals(D)).hasSize(1);
   }
 
   @Test
-  void theOperatorsChoiceStandsIfAServerOfThatSideDoesNotAnswer() {
+  void theEditsAreRedoneIfAServerOfTheChosenSideDoesNotAnswer() {
     goOnFromF("ABCF", "north");
     fleet.crash(F);
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertThat(stateVia(D)).contains("before").doesNotContain("working");
-    assertThat(fleet.server(D).metric("set_aside_lost_copies")).isOne();
+    assertThat(stateVia(D)).contains("before", "working");
+    assertThat(requireNonNull(fleet.server(D).directory().board("north")).roster().era()).isOne();
   }
 
   @ParameterizedTest
@@ -99,7 +99,9 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     fleet.runFor(AGES);
 
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
-    assertNorthGoesOnWith("before", "racing");
+    assertEveryServerShows("before", "racing");
+    assertThat(stateVia(F)).doesNotContainPattern("racing.*working");
+    assertConfirmedEditsAreKept(F);
   }
 
   @Test

@@ -8,10 +8,15 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.control.FleetSettings;
 
 /** Tests that no server is said to be ready, or to be spare, before its boards are safe. */
 final class AllClearTest extends HistoryScenario {
@@ -60,8 +65,9 @@ final class AllClearTest extends HistoryScenario {
     assertThat(editsOn(G)).isEqualTo(EDITS);
   }
 
-  @Test
-  void aServerThatReturnsEmptyAfterItWasReplacedWaitsForItsReplacement() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatReturnsEmptyAfterItWasReplacedWaitsForItsReplacement(boolean restartsAgain) {
     beginWithALongHistory();
     fleet.wipe(D);
     fleet.runFor(ofSeconds(20));
@@ -69,6 +75,12 @@ final class AllClearTest extends HistoryScenario {
     fleet.runUntil(() -> !board.roster().contains(D));
 
     fleet.restart(D);
+    if (restartsAgain) {
+      fleet.runFor(ofSeconds(3));
+      assertThat(ask(new Command.Undrain(D))).isInstanceOf(Report.Accepted.class);
+      fleet.runFor(ofSeconds(1));
+      fleet.restart(D);
+    }
     fleet.runFor(AGES);
 
     assertThat(fleet.server(D).isReady() && wholeCopies() < 3)
@@ -78,21 +90,27 @@ final class AllClearTest extends HistoryScenario {
 
   @Test
   void aServerThatReturnsEmptyAfterARepairIsReadyOnlyWhenTheRepairHasTheHistory() {
-    beginWithALongHistory();
+    begin(THREE.withSmallSettings().with(FleetSettings.DEFAULT));
+    board = fleet.requestBoard("not-pinned", 3, List.of());
+    fleet.runUntil(board::isCreated);
+    ServerId lost = Collections.max(board.roster());
+    makeHistory();
     fleet.serverIds().stream()
-        .filter(server -> !List.of(D, E, F).contains(server))
+        .filter(server -> !board.roster().contains(server))
         .forEach(server -> network.narrow(server, NARROW_BYTES_PER_SECOND));
-    fleet.wipe(D);
-    for (int polls = 0; polls < 1_000 && board.roster().contains(D); polls++) {
+    fleet.wipe(lost);
+    for (int polls = 0; polls < 1_000 && board.roster().contains(lost); polls++) {
       fleet.runFor(ofSeconds(1));
     }
+    assertThat(board.roster()).doesNotContain(lost);
+    assertThat(status().copying()).isNotEmpty();
 
-    fleet.restart(D);
-    for (int polls = 0; polls < 3_000 && !fleet.server(D).isReady(); polls++) {
+    fleet.restart(lost);
+    for (int polls = 0; polls < 3_000 && !fleet.server(lost).isReady(); polls++) {
       fleet.runFor(ofMillis(100));
     }
 
-    assertThat(fleet.server(D).isReady()).isTrue();
+    assertThat(fleet.server(lost).isReady()).isTrue();
     assertThat(wholeCopies()).isGreaterThanOrEqualTo(3);
   }
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.fleet.SimulatedBoard;
@@ -76,9 +75,6 @@ final class CatchUpOnAFullDiskTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a flush that its group waits for uses the reserve that the snapshots need",
-      withExceptions = AssertionError.class)
   void aFlushThatItsGroupWaitsForLeavesEnoughToFreeASegment() {
     // Whether a snapshot still fits depends on how far each flush has come.
     for (int calls = 10; calls <= 32; calls++) {

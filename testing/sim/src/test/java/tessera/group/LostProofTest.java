@@ -109,9 +109,6 @@ class LostProofTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a slow peer may be stopping too, so it is not made the keeper",
-      withExceptions = AssertionFailedError.class)
   void aCleanStopBesideASlowPeerCostsNoProofAfterAReboot() {
     fleet.server(D).inNextTurn(() -> fleet.server(D).node(0).stack().setStarved(true));
     fleet.runUntil(() -> server.node(0).stack().liveness().isSlow(D));

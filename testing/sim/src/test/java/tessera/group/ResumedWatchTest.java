@@ -4,8 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Event;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedWatch;
@@ -17,7 +19,7 @@ final class ResumedWatchTest extends HistoryScenario {
     beginWithALongHistory();
     refillSlowly(F);
 
-    requireThatAWatchResumesOnF();
+    requireThatAWatchResumesOnF(false);
   }
 
   @Test
@@ -28,12 +30,42 @@ final class ResumedWatchTest extends HistoryScenario {
     fleet.runFor(ofSeconds(30));
     assertThat(fleet.server(F).metric("archive_edits_cut_total")).isGreaterThan(EDITS / 2);
 
-    requireThatAWatchResumesOnF();
+    requireThatAWatchResumesOnF(false);
   }
 
-  private void requireThatAWatchResumesOnF() {
+  @Test
+  void aLocalOneGetsTheEditsThatOtherReplicasHave() {
+    beginWithALongHistory();
+    refillSlowly(F);
+
+    requireThatAWatchResumesOnF(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica that takes a snapshot passes it on to its watchers",
+      withExceptions = Violation.class)
+  void soDoesALocalOneOnAReplicaThatHasStalled() {
+    begin(THREE.withSmallSettings());
+    confirmVia(F);
+    network.partition(List.of(F));
+    fleet.runFor(AGES);
+    makeHistory();
+    SimulatedWatch watch = fleet.planner("wall").via(F).watch(board, OptionalLong.of(1), true);
+    fleet.runFor(MOMENT);
+
+    network.heal();
+
+    requireEveryEdit(watch);
+  }
+
+  private void requireThatAWatchResumesOnF(boolean isLocal) {
     SimulatedWatch watch =
-        fleet.planner("wall").via(F).watch(board, OptionalLong.of(EDITS / 2), false);
+        fleet.planner("wall").via(F).watch(board, OptionalLong.of(EDITS / 2), isLocal);
+    requireEveryEdit(watch);
+  }
+
+  private void requireEveryEdit(SimulatedWatch watch) {
     fleet.runUntil(watch::isUpToDate);
 
     Violation.require(

@@ -119,6 +119,23 @@ final class StateTransferTest extends GroupScenario {
     Violation.require(edit.isConfirmed(), "a connected majority takes edits", "%s", edit);
   }
 
+  @Test
+  void aWrongStateWhoseLogIsUnreadableDoesNotOutvoteAMemberThatWasAway() {
+    deliverOnlyAtEAndDamageItsRecord();
+    fleet.pause(D);
+    board.on(E).replica().tamper();
+    network.repair(E, F);
+    fleet.runFor(ofSeconds(90));
+
+    network.heal();
+    fleet.resume(D);
+    fleet.runUntil(() -> board.hasView(D, E, F));
+    confirmVia(D);
+    fleet.runFor(AGES);
+
+    assertThat(List.of(D, E, F)).noneMatch(server -> board.on(server).replica().isTampered());
+  }
+
   /** F is cut off and lacks the edit. D holds it, but never learns that it is safe. */
   private Submission deliverOnlyAtEAndDamageItsRecord() {
     begin(THREE);

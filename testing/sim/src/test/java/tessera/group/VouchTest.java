@@ -12,8 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.sim.check.Violation;
 import tessera.sim.swarm.SeedRun;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
@@ -65,6 +67,32 @@ class VouchTest extends GroupScenario {
 
     confirmVia(F);
     recover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a vouch excuses only admissions whose numbers a peer has promised",
+      withExceptions = Violation.class)
+  void itDoesSoEvenIfOnlyThatProcessHeardTheProposal() {
+    begin(THREE);
+    confirmVia(D);
+    fleet.restart(F);
+    runUntilNext(D, VIEWS_PROPOSED);
+    network.cut(D, E);
+    fleet.runFor(MOMENT);
+    fleet.crash(D, E, F);
+    fleet.restart(E, F);
+    assertStuck(E, F);
+    var vouch = new Command.Vouch(List.of(E, F), board.name(), true);
+
+    fleet.ask(vouch, A);
+    fleet.runFor(AGES);
+    Answer first = answerTo(attemptVia(F));
+    fleet.ask(vouch, A);
+    fleet.runFor(AGES);
+
+    assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
+    Violation.require(first instanceof Answer.Confirmed, "one vouch is enough", "%s", first);
   }
 
   @Test

@@ -24,6 +24,7 @@ import tessera.base.Build;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.Metrics;
+import tessera.group.store.ImageRecovery;
 import tessera.sim.world.SimulatedArchive;
 
 /** An archive beside a log on a simulated disk, with owners that know what they have appended. */
@@ -44,12 +45,23 @@ final class ArchiveFixture {
     rig = new LogFixture(seed, LogSettings.small());
     folder = rig.disk.archive();
     owners = IntStream.range(0, streams).mapToObj(Owner::new).toList();
-    restart();
+    rig.restart();
+    open();
   }
 
   /** Cuts the power. Each owner goes back to its checkpoint, and replays what came after it. */
   void restart() {
     rig.restart();
+    open();
+  }
+
+  void restartAndReadImages() {
+    rig.restart();
+    new ImageRecovery(rig.log, 0).takeBack(rig.log.readImages(Build.named("")), image -> {});
+    open();
+  }
+
+  private void open() {
     var format = new ActiveFormat(Build.named(""), why -> {});
     format.raiseTo(Formats.DISK.newest());
     rig.log.useFormat(format);

@@ -120,6 +120,7 @@ final class ArchiveTest {
     archive.awaitUpkeep();
 
     assertThat(first).isBetween(885L, 900L);
+    assertThat(busy.stream.expiredThrough()).isEqualTo(first - 1);
     busy.assertHoldsAllFrom(first);
     assertThat(busy.read(first - 2, 10)).isEmpty();
     assertThat(busy.stream.missing().ranges()).isEmpty();

@@ -2,13 +2,13 @@ package tessera.log;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.log.Log.Namespace.SERVER;
 import static tessera.log.LogFixture.bytes;
 import static tessera.log.LogFixture.replay;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that the reserve lets a full disk free its segments, whatever lies in them. */
 final class FullDiskReserveTest {
@@ -146,10 +146,8 @@ final class FullDiskReserveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "what an interrupted checkpoint has written is garbage at the far end of the log",
-      withExceptions = AssertionError.class)
   void crashesInTheMiddleOfACheckpointDoNotUseUpTheReserve() {
+    rig.inNewestFormat();
     byte[] checkpoint = new byte[10 * SEGMENT_BYTES];
     writeLedger(1, checkpoint.length);
     rig.group(1).onCheckpointWanted(null);
@@ -171,16 +169,79 @@ final class FullDiskReserveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the reserve grows only to a quarter of the log's budget",
-      withExceptions = AssertionError.class)
   void aLedgerOfOverAQuarterOfTheBudgetIsMoved() {
-    rig = new LogFixture(1, SETTINGS.withBudgetBytes(40L * SEGMENT_BYTES));
+    rig = new LogFixture(1, SETTINGS.withBudgetBytes(40L * SEGMENT_BYTES)).inNewestFormat();
     writeLedger(1, 12 * SEGMENT_BYTES);
     rig.settle();
     rig.disk.setCapacity(36L * SEGMENT_BYTES);
 
     goRound(100);
+  }
+
+  @Test
+  void interleavedLedgersFarLargerThanTheReserveGoRoundThroughCrashes() {
+    rig = new LogFixture(1, SETTINGS.withBudgetBytes(60L * SEGMENT_BYTES)).inNewestFormat();
+    List<Integer> numbers = List.of(1, 2, 3);
+    numbers.forEach(number -> writeLedger(number, SEGMENT_BYTES));
+    for (int i = 0; i < 900; i++) {
+      Ledger ledger = rig.group(numbers.get(i % 3));
+      ledger.append(ledger.lastIndex() + 1, bytes(i + "x".repeat(rig.random.nextInt(1_000))));
+    }
+    rig.sync();
+    var before = numbers.stream().map(number -> replay(rig.group(number))).toList();
+    rig.disk.setCapacity(85L * SEGMENT_BYTES);
+
+    while (rig.disk.segments().get(0) < 300) {
+      rig.runUntil(rig.log::hasRoom);
+      writeHistory();
+      while (rig.log.isExhausted() && rig.random.nextInt(8) > 0) {
+        rig.runFor(rig.random.nextLong(SETTINGS.retryNanos() / 10));
+        rig.restart();
+        numbers.stream()
+            .map(rig::group)
+            .forEach(each -> each.onCheckpointWanted(each::carryForward));
+      }
+    }
+
+    rig.restart();
+    assertThat(numbers.stream().map(number -> replay(rig.group(number)))).isEqualTo(before);
+    assertThat(numbers).noneMatch(number -> rig.group(number).wasDamaged());
+  }
+
+  @Test
+  void aLedgerThatIsPartlyMovedCanBeTakenOverAndDivided() {
+    rig.inNewestFormat();
+    writeLedger(1, 3 * SEGMENT_BYTES);
+    rig.group(1).append(2, bytes("record"));
+    rig.settle();
+    ((StoredLedger) rig.group(1)).evacuate(() -> {});
+    rig.settle();
+    List<String> before = replay(rig.group(1));
+    rig.log.makeRoom(0);
+    rig.settle();
+    assertThat(rig.disk.segments()).doesNotContain(0L);
+
+    rig.log.ledger(SERVER, 100).takeOver(rig.group(1), bytes("copy"));
+    rig.group(1).erase();
+    rig.settle();
+    rig.restart();
+    assertThat(replay(rig.log.ledger(SERVER, 100))).isEqualTo(before);
+
+    List<Extent> extents = rig.log.ledger(SERVER, 100).extents();
+    for (int i = 0; i < extents.size(); i++) {
+      rig.log.ledger(SERVER, 101 + i).referTo(extents.get(i), bytes("part"));
+    }
+    rig.log.ledger(SERVER, 100).erase();
+    rig.settle();
+    rig.restart();
+    var joined = new StringBuilder();
+    for (int i = 0; i < extents.size(); i++) {
+      rig.log
+          .ledger(SERVER, 101 + i)
+          .replay(part -> joined.append(LogFixture.text(part)), none -> {});
+    }
+    String checkpoint = before.get(0).substring(1, before.get(0).length() - 1);
+    assertThat(joined).hasToString(checkpoint + "record");
   }
 
   @Test

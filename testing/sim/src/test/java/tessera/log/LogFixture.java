@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import tessera.base.ActiveFormat;
+import tessera.base.Build;
+import tessera.base.Formats;
 import tessera.base.Metrics;
 import tessera.log.Log.Namespace;
 import tessera.runtime.Clock;
@@ -44,6 +47,14 @@ final class LogFixture {
             (delay, action) -> events.add(new Event(now + delay, scheduled++, action)),
             settings);
     this.log = SegmentedLog.recover(disk, settings, clock, random, metrics);
+  }
+
+  /** Has the log write the newest format, as in a new cluster. Its batches remember that. */
+  LogFixture inNewestFormat() {
+    var format = new ActiveFormat(Build.named(""), why -> {});
+    format.raiseTo(Formats.DISK.newest());
+    log.useFormat(format);
+    return this;
   }
 
   void restart() {

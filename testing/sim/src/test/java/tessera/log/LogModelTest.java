@@ -25,36 +25,47 @@ import tessera.log.Log.Namespace;
  * seeds, and {@code -Dlog.firstSeed=S} sets the first seed.
  */
 final class LogModelTest {
+  private enum Moves {
+    NONE,
+    COPIES,
+    COPIES_AND_FRAMES
+  }
+
   @Test
   void aCrashKeepsAPrefixAndDamageIsNeverSilent() {
-    runSeeds(false, false);
+    runSeeds(false, Moves.NONE);
   }
 
   @Test
   void theSameHoldsForCheckpointsInPieces() {
-    runSeeds(true, false);
+    runSeeds(true, Moves.NONE);
   }
 
   @Test
   void theSameHoldsForLedgersThatAreCarriedForward() {
-    runSeeds(true, true);
+    runSeeds(true, Moves.COPIES);
+  }
+
+  @Test
+  void theSameHoldsForFramesThatAreMovedOneByOne() {
+    runSeeds(true, Moves.COPIES_AND_FRAMES);
   }
 
   /** On these seeds a full disk copies damage, which is rare. */
   @ParameterizedTest
   @ValueSource(longs = {836, 2113, 3664, 4079, 4525})
   void theSameHoldsForCopiesWithALostPiece(long seed) {
-    new Run(seed, true, true, new TreeMap<>()).run();
+    new Run(seed, true, Moves.COPIES, new TreeMap<>()).run();
   }
 
-  private static void runSeeds(boolean withPieces, boolean withCarrying) {
+  private static void runSeeds(boolean withPieces, Moves moves) {
     long first = Long.getLong("log.firstSeed", 0);
     Map<String, Long> reached = new TreeMap<>();
     LongStream.range(first, first + Long.getLong("log.seeds", 300))
         .forEach(
             seed -> {
               try {
-                new Run(seed, withPieces, withCarrying, reached).run();
+                new Run(seed, withPieces, moves, reached).run();
               } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("replay: -Dlog.seeds=1 -Dlog.firstSeed=" + seed, e);
               }
@@ -93,6 +104,7 @@ final class LogModelTest {
 
     private final boolean withPieces;
     private final boolean withCarrying;
+    private final Moves moves;
 
     /** The pieces that each ledger has written for its next checkpoint. */
     private final Map<Integer, List<String>> pieces = new TreeMap<>();
@@ -105,9 +117,10 @@ final class LogModelTest {
     private boolean reclaimed;
     private int payloads;
 
-    Run(long seed, boolean withPieces, boolean withCarrying, Map<String, Long> reached) {
+    Run(long seed, boolean withPieces, Moves moves, Map<String, Long> reached) {
       this.withPieces = withPieces;
-      this.withCarrying = withCarrying;
+      this.moves = moves;
+      this.withCarrying = moves != Moves.NONE;
       this.random = new SplittableRandom(seed);
       this.reached = reached;
       int segmentBytes = 1024 << random.nextInt(3);
@@ -123,6 +136,9 @@ final class LogModelTest {
                   MILLISECONDS.toNanos(5),
                   MILLISECONDS.toNanos(1),
                   MILLISECONDS.toNanos(10)));
+      if (moves == Moves.COPIES_AND_FRAMES) {
+        rig.inNewestFormat();
+      }
       this.maxFlips = List.of(0, 1, 1, 5, 60).get(random.nextInt(5));
       this.crashOneIn = List.of(3, 20, 100).get(random.nextInt(3));
       timeline.add(IntStream.range(0, LEDGERS).mapToObj(i -> LedgerModel.blank()).toList());
@@ -179,7 +195,13 @@ final class LogModelTest {
     /** This changes nothing in the model. */
     private void carryForward(int id) {
       pieces.remove(id);
-      ledger(id).carryForward(() -> metDamage.add(id));
+      if (moves == Moves.COPIES_AND_FRAMES && now(id).lastIndex() > 0 && random.nextInt(4) > 0) {
+        metDamage.add(id); // Later damage to a listed frame cuts the ledger off too.
+        reclaimed = true; // Moved records do not outlast the next checkpoint.
+        ((StoredLedger) ledger(id)).evacuate(() -> {});
+      } else {
+        ledger(id).carryForward(() -> metDamage.add(id));
+      }
     }
 
     private void writePiece(int id) {

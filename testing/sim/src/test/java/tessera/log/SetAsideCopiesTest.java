@@ -317,10 +317,77 @@ final class SetAsideCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "both descriptions of a later copy are in one sector",
-      withExceptions = Violation.class)
+  void everyCopyOfOneSyncIsWholeWithoutTheSectorOfItsFirstDescription() {
+    setAsideInACrowd();
+    rig.sync();
+    long description = rig.find("north");
+    rig.runFor(SECONDS.toNanos(1));
+
+    rig.disk.spoilSector(LogOffset.segment(description), LogOffset.offset(description));
+    restart();
+
+    assertThat(SetAsideCopy.allIn(rig.log)).hasSize(3).allSatisfy(this::assertWhole);
+    // The sector had the erasures too, and no replica is here to move these ledgers.
+    IntStream.rangeClosed(1, 3).forEach(group -> rig.group(group).erase());
+    goRound();
+    restart();
+    assertThat(SetAsideCopy.allIn(rig.log)).hasSize(3).allSatisfy(this::assertWhole);
+  }
+
+  @Test
+  void describingACopyAgainHidesNoDamageAndKeepsItsSizeCounted() {
+    setAsideInACrowd();
+    long cost = rig.log.costOfBases();
+    rig.runFor(SECONDS.toNanos(1));
+    assertThat(rig.log.costOfBases()).isGreaterThanOrEqualTo(cost);
+
+    long edit = rig.find("edit 100;");
+    rig.disk.spoilSector(LogOffset.segment(edit), LogOffset.offset(edit));
+    restart();
+    assertThat(SetAsideCopy.allIn(rig.log)).filteredOn(this::isCalledWhole).hasSize(2);
+
+    rig.sync();
+    rig.disk.recoverSectors();
+    restartWithImages();
+    assertThat(SetAsideCopy.allIn(rig.log)).hasSize(3).allSatisfy(this::assertWhole);
+  }
+
+  @Test
+  void aCrashWhileCopiesAreDescribedAgainLeavesThemWhole() {
+    for (int millis = 0; millis < 30; millis++) {
+      rig = new LogFixture(millis, SETTINGS);
+      copies = open();
+      setAsideInACrowd();
+      rig.sync();
+      rig.runFor(MILLISECONDS.toNanos(millis));
+
+      restart();
+
+      assertThat(SetAsideCopy.allIn(rig.log)).hasSize(3).allSatisfy(this::assertWhole);
+    }
+  }
+
+  private void setAsideInACrowd() {
+    rig = rig.inNewestFormat();
+    IntStream.rangeClosed(1, 3).forEach(this::writeReplica);
+    IntStream.rangeClosed(1, 3).forEach(this::setAside);
+  }
+
+  @Test
   void theLastCopyOfOneSyncOutlivesTheSectorOfItsDescription() {
+    rig = rig.inNewestFormat();
+    assertTheLastCopyOutlivesASector();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "before format 12, both descriptions of a later copy are in one sector",
+      withExceptions = Violation.class)
+  void theLastCopyOfOneSyncOutlivesASectorInFormat11() {
+    assertTheLastCopyOutlivesASector();
+  }
+
+  private void assertTheLastCopyOutlivesASector() {
     IntStream.rangeClosed(1, 3).forEach(this::writeReplica);
     IntStream.rangeClosed(1, 3).forEach(this::setAside);
     rig.runFor(SECONDS.toNanos(1));

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.log.LogFixture.bytes;
 import static tessera.log.LogFixture.replay;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.sim.check.Violation;
 
 /** Faults that cost one log its synced data, and so lose edits if they hit all replicas alike. */
 final class StorageLimitsTest {
@@ -44,6 +46,22 @@ final class StorageLimitsTest {
 
     rig.restart();
     assertThat(replay(rig.group(1))).containsExactly("confirmed", "last");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "batches share the unit that the device tears",
+      withExceptions = Violation.class)
+  void aDeviceThatWritesMoreAtOnceThanItReportsTearsNothingThatWasSynced() {
+    rig.disk.writeAtOnce(16); // The log asked for the unit when it started.
+    rig.disk.garbleEveryTornWrite();
+    rig.group(1).append(2, bytes("torn"));
+    rig.log.flush();
+
+    rig.restart();
+
+    List<String> kept = replay(rig.group(1));
+    Violation.require(kept.contains("confirmed"), "a synced record stays", "%s", kept);
   }
 
   private void assertKept() {

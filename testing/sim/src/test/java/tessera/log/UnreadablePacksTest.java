@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.archive.Archive;
+import tessera.archive.Entry;
 import tessera.archive.EntryPage;
 import tessera.log.ArchiveFixture.Owner;
 import tessera.sim.check.Violation;
@@ -156,9 +159,6 @@ final class UnreadablePacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a damaged or missing pack leaves no trace of the entries that it replaced",
-      withExceptions = Violation.class)
   void aReplacedEntryDoesNotShowOnceItsSuccessorIsLost() {
     owner.append(1, 100);
     archive.awaitUpkeep();
@@ -173,6 +173,96 @@ final class UnreadablePacksTest {
 
     Violation.require(
         owner.stream.missing().contains(501), "a history shows no replaced entry", "it holds one");
+  }
+
+  @Test
+  void norDoesAMergeBringItBack() {
+    aReplacedEntryDoesNotShowOnceItsSuccessorIsLost();
+
+    for (int packs = 0; packs < 20; packs++) {
+      owner.append(1, 100);
+      archive.awaitUpkeep();
+    }
+
+    assertThat(owner.stream.missing().contains(501)).isTrue();
+    assertThat(owner.read(500, 1)).isEmpty();
+    owner.mend();
+    archive.awaitUpkeep();
+    owner.assertHoldsAllFrom(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replay is not compared with the entries that it writes again",
+      withExceptions = Violation.class)
+  void anEntryThatAReplayHasCorrectedDoesNotShowOnceItsSuccessorIsLost() {
+    owner.append(1, 100);
+    archive.awaitUpkeep();
+    Map<String, byte[]> older = archive.folder.image();
+    owner.entries.set(500, new Entry(501, 501, LogFixture.bytes("corrected")));
+    archive.restart();
+    owner.checkpoint();
+    archive.awaitUpkeep();
+
+    archive.folder.restore(older);
+    archive.restart();
+    archive.awaitUpkeep();
+
+    Violation.require(
+        owner.stream.missing().contains(501), "a history shows no replaced entry", "it holds one");
+  }
+
+  @Test
+  void aRewriteWhoseFolderCouldNotBeSyncedCostsNoEntry() {
+    var fresh = new ArchiveFixture(1, 1);
+    Owner writer = fresh.owners.get(0);
+    writer.append(10, 100);
+    fresh.awaitUpkeep();
+
+    fresh.folder.failNextFolderSync();
+    writer.stream.raiseFloor(8);
+    fresh.awaitUpkeep();
+    fresh.awaitUpkeep();
+
+    writer.assertHoldsAllFrom(9);
+  }
+
+  @Test
+  void entriesThatOnlyTheLogHadComeBackWithItsSectors() {
+    archive.folder.setUnwritable(true);
+    owner.append(LogFixture.bytes("only in the log"));
+    owner.checkpoint();
+    archive.awaitUpkeep();
+    long position = archive.rig.find("only in the log");
+    archive.rig.disk.spoilSector(LogOffset.segment(position), LogOffset.offset(position));
+    archive.folder.setUnwritable(false);
+    archive.restart();
+    archive.awaitUpkeep();
+    assertThat(owner.stream.missing().contains(501)).isTrue();
+
+    archive.rig.disk.recoverSectors();
+    archive.restartAndReadImages();
+    archive.awaitUpkeep();
+
+    owner.assertHoldsAllFrom(1);
+    assertThat(archive.rig.log.hasImages()).isFalse();
+  }
+
+  @Test
+  void soDoesTheDescriptionOfAKeptCopysHistory() {
+    int number = Collections.max(Archive.LEDGERS) + 2;
+    archive.rig.history(number).putState(LogFixture.bytes("kept stream"));
+    archive.awaitUpkeep();
+    long position = archive.rig.find("kept stream");
+    archive.rig.disk.spoilSector(LogOffset.segment(position), LogOffset.offset(position));
+    archive.restart();
+    archive.rig.history(number).erase();
+    archive.awaitUpkeep();
+
+    archive.rig.disk.recoverSectors();
+    archive.restartAndReadImages();
+
+    assertThat(archive.rig.history(number).state()).isEqualTo(LogFixture.bytes("kept stream"));
   }
 
   @Test

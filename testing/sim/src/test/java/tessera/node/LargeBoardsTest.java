@@ -14,11 +14,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Report;
-import tessera.board.HeapTooSmallException;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -108,9 +106,6 @@ final class LargeBoardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server opens all of its boards or none",
-      withExceptions = HeapTooSmallException.class)
   void aServerThatRestartsWithASmallerHeapServesTheBoardsThatFit() {
     var fleet = SimulatedFleet.withSeed(1, FleetLayout.of(3).withSmallSettings());
     fleet.server(C).setHeap(16 * HEAP_BYTES);

@@ -102,6 +102,13 @@ final class Machines {
     machines.put(former.number, new Machine(former.number, former.name, former.seeds, former.disk));
   }
 
+  /** Gives its address back to a process that was paused while another had it. That one ends. */
+  void resume(Machine former) {
+    get(former.number).kill();
+    machines.put(former.number, former);
+    world.after(0, former::turn);
+  }
+
   /** Starts a server again on a former copy of its disk. */
   void restartOn(SimulatedDisk.Image image, int number) {
     Machine former = get(number);

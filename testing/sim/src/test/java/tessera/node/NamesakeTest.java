@@ -7,7 +7,9 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.sim.check.Violation;
 
 /** Tests a second server that is given the name of a running one by mistake. */
 final class NamesakeTest {
@@ -67,6 +69,26 @@ final class NamesakeTest {
         .filteredOn(machine -> machine.lastWords.isEmpty())
         .singleElement()
         .satisfies(one -> assertThat(one.read("north")).isInstanceOf(Answer.Found.class));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a process at the same address counts as its successor",
+      withExceptions = Violation.class)
+  void aPausedServerGoesOnOnceANamesakeAtItsAddressIsGone() {
+    machines.startEmpty(SEEDS, 1, 2, 3, 4);
+    machines.get(1).init();
+    machines.awaitReady(4);
+    Machines.Machine first = machines.get(4);
+    machines.startEmpty(SEEDS, 4);
+    machines.awaitReady(4);
+    machines.get(4).kill();
+    machines.runSeconds(30);
+
+    machines.resume(first);
+    machines.runSeconds(30);
+
+    Violation.require(first.lastWords.isEmpty(), "a pause costs only time", "%s", first.lastWords);
   }
 
   private long sessionsOf(int number) {

@@ -19,9 +19,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Event;
 import tessera.api.Service;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -29,8 +31,8 @@ import tessera.sim.fleet.SimulatedWatch;
 
 /** Tests that a watch reads the history at its own client's pace. D has no replica. */
 final class PacedWatchTest {
-  private final SimulatedFleet fleet = SimulatedFleet.withSeed(1, FleetLayout.of(4).withLanes(2));
-  private final SimulatedBoard board = fleet.createBoard("north", A, B, C);
+  private SimulatedFleet fleet = SimulatedFleet.withSeed(1, FleetLayout.of(4).withLanes(2));
+  private SimulatedBoard board = fleet.createBoard("north", A, B, C);
 
   private final class Reader implements Consumer<Event> {
     final List<Event> events = new ArrayList<>();
@@ -106,6 +108,32 @@ final class PacedWatchTest {
 
     assertThat(slow.seqs()).isEqualTo(all);
     assertThat(slow.events).noneMatch(Event.Stalled.class::isInstance);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the member does not know that the other server's clients are backlogged",
+      withExceptions = Violation.class)
+  void aBackloggedServerWithoutTheBoardGetsLittleMoreAfterAPause() {
+    fleet = SimulatedFleet.withSeed(1, FleetLayout.of(4));
+    board = fleet.createBoard("north", A, B, C);
+    var writer = fleet.planner("ines").via(A).settling();
+    fleet.runUntil(writer.submit(board, book("aurora", "B1", 0, 10))::isConfirmed);
+    for (int i = 0; i < 100; i++) {
+      fleet.runUntil(writer.submit(board, annotate("aurora", 4_000))::isConfirmed);
+    }
+    List.of(B, D)
+        .forEach(it -> fleet.server(it).node(0).boards().heap().countClients(() -> 1L << 40));
+    var onMember = new Reader(B, true);
+    var elsewhere = new Reader(D, false);
+
+    onMember.pauses = true;
+    elsewhere.pauses = true;
+    fleet.runFor(ofSeconds(5));
+
+    assertThat(onMember.seqs()).hasSize(1);
+    int edits = elsewhere.seqs().size();
+    Violation.require(edits <= 4, "a watch keeps to its client's pace", "it got %d edits", edits);
   }
 
   /** Confirms edits of 200 kB each. */

@@ -2,27 +2,31 @@ package tessera.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.api.ServerHeap;
 import tessera.base.ServerId;
 import tessera.board.HeapTooSmallException;
 import tessera.group.api.Group;
+import tessera.log.Ledger;
+import tessera.log.Log;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -298,7 +302,7 @@ class SmallHeapTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aServerRefusesToStartWithAHeapThatItsBoardsHaveOutgrown(boolean isByOutcomes) {
+  void aServerDoesNotOpenABoardThatHasOutgrownItsHeap(boolean isByOutcomes) {
     fleet = withSnapshots(true);
     fleet.server(C).setHeap(32 * HEAP_BYTES);
     fleet.restart(C);
@@ -312,9 +316,16 @@ class SmallHeapTest {
     fleet.crash(C);
 
     fleet.server(C).setHeap(HEAP_BYTES);
-    assertThatThrownBy(() -> fleet.restart(C))
-        .isInstanceOf(HeapTooSmallException.class)
-        .hasMessageContaining("it has 1 MiB");
+    for (int start = 0; start < 2; start++) {
+      fleet.restart(C);
+      fleet.runFor(Duration.ofSeconds(10));
+      assertThat(waitsAt(north, C)).isTrue();
+      assertThat(
+              fleet.server(C).metric("board_state_bytes") + fleet.server(C).metric("outcome_bytes"))
+          .isLessThan(HEAP_BYTES);
+      assertThat(fleet.server(C).node(0).boards().heapAdvice().orElseThrow())
+          .contains("it has 1 MiB");
+    }
 
     fleet.server(C).setHeap(24 * HEAP_BYTES);
     fleet.restart(C);
@@ -323,7 +334,7 @@ class SmallHeapTest {
   }
 
   @Test
-  void theHeapThatARefusalNamesHoldsWhatHasGrownSinceTheLastRecord() {
+  void theHeapThatAServerAsksForHoldsWhatHasGrownSinceTheLastRecord() {
     fleet.server(C).setHeap(512 * HEAP_BYTES);
     fleet.restart(C);
     fleet.settle();
@@ -337,9 +348,10 @@ class SmallHeapTest {
     fleet.crash(C);
 
     fleet.server(C).setHeap(HEAP_BYTES);
-    String refusal = catchThrowable(() -> fleet.restart(C)).toString();
+    fleet.restart(C);
+    String advice = fleet.server(C).node(0).boards().heapAdvice().orElseThrow();
 
-    long namedBytes = Long.parseLong(refusal.replaceAll(".*a heap of (\\d+) MiB.*", "$1")) << 20;
+    long namedBytes = Long.parseLong(advice.replaceAll(".*a heap of (\\d+) MiB.*", "$1")) << 20;
     assertThat(namedBytes).isGreaterThan(needBytes);
     fleet.server(C).setHeap(namedBytes);
     fleet.restart(C);
@@ -426,6 +438,55 @@ class SmallHeapTest {
     }
 
     assertThat(mostKept).isLessThan(HEAP_BYTES / 6 * 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member that waits before a message asks for no snapshot",
+      withExceptions = Violation.class)
+  void aMemberGoesOnOnceItsBoardHasShrunk() {
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    outgrowC(north);
+    fleet.restart(C);
+    fleet.runUntil(() -> waitsAt(north, C));
+
+    confirm(north, cancellations(1, 251));
+    fleet.runFor(Duration.ofMinutes(6));
+
+    Violation.require(!waitsAt(north, C), "a replica that fits goes on", "%s still waits", C);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a checkpoint is read whole, so the server refuses to start",
+      withExceptions = Violation.class)
+  void aServerStartsAlthoughOneLogTakesOverAFifthOfItsHeap() {
+    fleet = SimulatedFleet.unchecked(1, FleetLayout.of(3));
+    fleet.foundCluster();
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    Ledger log =
+        fleet
+            .server(C)
+            .node(0)
+            .stack()
+            .log()
+            .ledger(Log.Namespace.GROUP, north.group().orElseThrow().number());
+    for (int i = 0; log.contentBytes() <= ServerHeap.PROCESS_BYTES / 5; i += 50) {
+      confirmAtOnce(
+          north,
+          i < 4_000
+              ? bookings(i, i + 50)
+              : Collections.nCopies(50, Ops.annotate("c0", 4_000)).toArray(String[]::new));
+    }
+    fleet.runFor(Duration.ofSeconds(2));
+    fleet.crash(C);
+    fleet.server(C).setHeap(HEAP_BYTES);
+
+    try {
+      fleet.restart(C);
+    } catch (HeapTooSmallException e) {
+      throw new Violation("one board does not stop a server", e.toString());
+    }
   }
 
   private void confirmAtOnce(SimulatedBoard board, String[] ops) {

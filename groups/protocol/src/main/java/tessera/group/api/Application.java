@@ -89,6 +89,15 @@ public interface Application {
     return 0;
   }
 
+  /**
+   * Is asked before the replica's own checkpoint is restored at a start. Returns 0 to have it
+   * restored now, or else the memory for which to wait before asking again. Meanwhile the replica
+   * keeps its log and takes part in view changes, but delivers nothing and takes no snapshot.
+   */
+  default long postponeCheckpoint(byte[] snapshot) {
+    return 0;
+  }
+
   /** While this is false the replica waits, and its group goes on without it if it can. */
   default boolean hasMemoryFor(long bytes) {
     return true;

@@ -23,6 +23,7 @@ import tessera.log.Log;
  * @param parts the number of parts, or 0 if the copy has not been divided
  * @param wasIntact false if the replica's own log was damaged, or was still being filled
  * @param coveringEra the era of the group that was found to have all that this copy has, or 0
+ * @param label what the application calls this copy on every server that has it, or empty
  */
 public record SetAsideCopy(
     int number,
@@ -35,7 +36,8 @@ public record SetAsideCopy(
     boolean isPacked,
     int parts,
     boolean wasIntact,
-    int coveringEra) {
+    int coveringEra,
+    String label) {
   /** Why the replica was erased. */
   public enum Cause {
     /** The group was deleted, or an operator has deleted a copy that was declared lost. */
@@ -57,6 +59,8 @@ public record SetAsideCopy(
   /** The copies' own ledgers end here, and those of their parts begin. */
   public static final int FIRST_PART_LEDGER = 1 << 29;
 
+  private static final GroupId NO_GROUP = new GroupId(Integer.MAX_VALUE);
+
   /** Returns the copies in a log, ordered by number. */
   public static List<SetAsideCopy> allIn(Log log) {
     var copies = new ArrayList<SetAsideCopy>();
@@ -75,14 +79,39 @@ public record SetAsideCopy(
 
   /** Describes the log of a frozen replica, which can be read like a copy before it is one. */
   public static SetAsideCopy inPlace(GroupId group, String name, long bytes) {
-    return new SetAsideCopy(0, group, name, Cause.DECLARED_LOST, 0, 0, bytes, false, 0, true, 0);
+    return new SetAsideCopy(
+        0, group, name, Cause.DECLARED_LOST, 0, 0, bytes, false, 0, true, 0, "");
   }
 
   /** Describes a copy of which nothing else is known, not even its group. */
   public static SetAsideCopy unknown(int number, long wallMillis) {
-    var none = new GroupId(Integer.MAX_VALUE);
     return new SetAsideCopy(
-        number, none, "", Cause.DECLARED_LOST, wallMillis, 0, 0, false, 0, false, 0);
+        number, NO_GROUP, "", Cause.DECLARED_LOST, wallMillis, 0, 0, false, 0, false, 0, "");
+  }
+
+  /**
+   * Describes another server's copy, which has yet to get a number here. It names no group, since
+   * it says nothing about any replica that this server has had.
+   */
+  public static SetAsideCopy duplicate(
+      String label, String name, long wallMillis, long bytes, boolean isPacked, boolean wasIntact) {
+    return new SetAsideCopy(
+        0,
+        NO_GROUP,
+        name,
+        Cause.DECLARED_LOST,
+        wallMillis,
+        0,
+        bytes,
+        isPacked,
+        0,
+        wasIntact,
+        0,
+        label);
+  }
+
+  public boolean isDuplicate() {
+    return group.equals(NO_GROUP) && !label.isEmpty();
   }
 
   public boolean isInPlace() {
@@ -101,7 +130,8 @@ public record SetAsideCopy(
         isPacked,
         count,
         wasIntact,
-        coveringEra);
+        coveringEra,
+        label);
   }
 
   public SetAsideCopy numbered(int other) {
@@ -116,10 +146,11 @@ public record SetAsideCopy(
         isPacked,
         parts,
         wasIntact,
-        coveringEra);
+        coveringEra,
+        label);
   }
 
-  public SetAsideCopy named(String other) {
+  public SetAsideCopy named(String other, String otherLabel) {
     return new SetAsideCopy(
         number,
         group,
@@ -131,13 +162,25 @@ public record SetAsideCopy(
         isPacked,
         parts,
         wasIntact,
-        coveringEra);
+        coveringEra,
+        otherLabel);
   }
 
   /** Returns this copy with another cause, whose age counts from that hour. */
   public SetAsideCopy withCause(Cause other, int era, long sinceHour, boolean isIntact) {
     return new SetAsideCopy(
-        number, group, name, other, wallMillis, sinceHour, bytes, isPacked, parts, isIntact, era);
+        number,
+        group,
+        name,
+        other,
+        wallMillis,
+        sinceHour,
+        bytes,
+        isPacked,
+        parts,
+        isIntact,
+        era,
+        label);
   }
 
   /** Returns this copy as the log describes it now, unless it has been erased. */
@@ -163,12 +206,16 @@ public record SetAsideCopy(
         in.remaining() == 0 || in.flag(),
         in.remaining() == 0 ? 0 : in.int31(),
         in.remaining() == 0 || in.flag(),
-        Formats.readAppendedFormat(in) >= 11 ? in.int31() : 0);
+        Formats.readAppendedFormat(in) >= 11 ? in.int31() : 0,
+        in.remaining() == 0 ? "" : in.string());
   }
 
   public void write(Encoder out) {
     out.number(number).number(group.number()).string(name).choice(cause);
     out.fixed64(wallMillis).number(hour).number(bytes).flag(isPacked).number(parts).flag(wasIntact);
     out.number(Formats.OLDEST_WRITTEN).number(coveringEra);
+    if (!label.isEmpty()) {
+      out.string(label);
+    }
   }
 }

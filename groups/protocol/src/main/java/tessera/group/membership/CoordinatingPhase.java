@@ -315,6 +315,9 @@ final class CoordinatingPhase implements MembershipPhase {
     boolean beginsEra = configuration.latest().era() > groupLog.era();
     long eraBeganMillis = beginsEra ? Math.max(1, trigger.wallMillis()) : 0;
     long certainProgress = beginsEra ? progress.getAsLong() : 0;
+    if (certainProgress == ReplicaComponents.NO_PROGRESS) {
+      return Optional.empty(); // A guess would renumber confirmed messages, or reuse numbers.
+    }
     return configuration
         .installersAmong(present, this::hasRoom)
         .map(

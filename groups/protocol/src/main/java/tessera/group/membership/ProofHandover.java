@@ -115,12 +115,20 @@ public final class ProofHandover {
    */
   public boolean prepareToStop() {
     if (hardState.mayDeposit() && peers.needsOwnProof()) {
-      provenPeers().stream().filter(peer -> !peer.isSlow()).findFirst().ifPresent(this::deposit);
+      provenPeers().stream()
+          .filter(peer -> !mayBeStopping(peer))
+          .min(Comparator.comparing(GroupPeer::isSlow))
+          .ifPresent(this::deposit);
     }
     if (hardState.isSilent()) {
       return !isDepositing;
     }
     return !hasKeeperThat(ProofHandover::canAnswer) && !isAboutToInherit();
+  }
+
+  /** A keeper that stops takes the proof with it, whereas the boot mark might have kept it. */
+  private boolean mayBeStopping(GroupPeer peer) {
+    return peers.format() >= Formats.CLAIMED_PROOFS ? peer.isStopping() : peer.isSlow();
   }
 
   private boolean isAboutToInherit() {
@@ -180,10 +188,8 @@ public final class ProofHandover {
   public boolean vouch() {
     boolean mayStillBeGiven =
         hasKeeperThat((keeper, deposit) -> !isInReach(keeper) || canAnswer(keeper, deposit));
-    // A sole survivor has no other way to go on, and a sole member none to move its disk.
-    boolean heedsPlace =
-        hardState.roster().size() > 1
-            || (hardState.roster().era() == 0 && hardState.isDiskKnownOld());
+    // A sole member has no other way to move its disk.
+    boolean heedsPlace = hardState.roster().size() > 1 || hardState.isDiskKnownOld();
     if (mayStillBeGiven || (hardState.isProofElsewhere() && heedsPlace)) {
       return false;
     }

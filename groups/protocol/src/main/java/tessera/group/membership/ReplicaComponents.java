@@ -30,6 +30,9 @@ public record ReplicaComponents(
     StepPriority priority,
     SyncBatcher syncs,
     StepTrigger trigger) {
+  /** Stands for the progress of a replica that has had no memory for its checkpoint. */
+  public static final long NO_PROGRESS = Long.MIN_VALUE;
+
   /** Describes this replica's log to the coordinator of the proposal with this number. */
   ViewChangeMessage.Report report(long number) {
     Viewstamp last = groupLog.logged().end();

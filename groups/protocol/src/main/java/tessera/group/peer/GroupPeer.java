@@ -216,6 +216,10 @@ public final class GroupPeer implements Links.Source {
     return neighbour.isSteady();
   }
 
+  public boolean isStopping() {
+    return neighbour.isStopping();
+  }
+
   public boolean isSlow() {
     return neighbour.isSlow();
   }

@@ -87,6 +87,10 @@ public final class NeighbourTable {
     return self;
   }
 
+  int format() {
+    return format.getAsInt();
+  }
+
   public Neighbour of(ServerId server) {
     Neighbour neighbour = byServer.get(server);
     if (neighbour == null) {
@@ -221,6 +225,10 @@ public final class NeighbourTable {
 
     boolean isSteady() {
       return steady;
+    }
+
+    boolean isStopping() {
+      return liveness.isStopping(server);
     }
 
     boolean isSlow() {

@@ -12,10 +12,11 @@ import tessera.group.peer.GroupPeers;
 import tessera.group.schedule.StepTrigger;
 
 /**
- * Stops a replica before a message or a snapshot for which its server has no memory, until it has.
- * The other members may have accepted anything, and a server that ran out of memory would take all
- * of its groups with it, and again at each restart. A snapshot also waits while the application
- * {@linkplain Application#needsLoggedMessages needs the messages} that it would replace.
+ * Stops a replica before a message, a snapshot or its own checkpoint for which its server has no
+ * memory, until it has. The other members may have accepted anything, and a server that ran out of
+ * memory would take all of its groups with it, and again at each restart. A snapshot also waits
+ * while the application {@linkplain Application#needsLoggedMessages needs the messages} that it
+ * would replace.
  *
  * <p>A waiting replica tells its peers, and counts as one on a full disk: it logs and fetches no
  * new messages and passes the token on, but keeps its log and takes part in view changes. It is
@@ -35,6 +36,7 @@ public final class MemoryWait {
   private long neededBytes;
   private boolean isForSnapshot;
   private boolean keepsMessages;
+  private boolean lacksState;
   private long sinceNanos;
   private long pollNanos;
 
@@ -46,7 +48,22 @@ public final class MemoryWait {
   }
 
   public boolean isWaiting() {
-    return neededBytes > 0 || keepsMessages;
+    return neededBytes > 0 || keepsMessages || lacksState;
+  }
+
+  /** Whether the application has yet to be given the log's checkpoint. */
+  public boolean lacksState() {
+    return lacksState;
+  }
+
+  boolean mayRetryCheckpoint() {
+    return lacksState && neededBytes == 0;
+  }
+
+  boolean admitsCheckpoint(byte[] state) {
+    neededBytes = application.postponeCheckpoint(state);
+    lacksState = neededBytes > 0;
+    return !lacksState;
   }
 
   /** Asks without beginning a wait. */

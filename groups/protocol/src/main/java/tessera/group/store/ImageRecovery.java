@@ -11,6 +11,7 @@ import tessera.log.Ledger;
 import tessera.log.Log;
 import tessera.log.LogImage;
 import tessera.log.SegmentedLog;
+import tessera.log.SharedHistory;
 import tessera.log.UnreadableLogException;
 
 /**
@@ -60,6 +61,7 @@ public final class ImageRecovery {
       var copies = new ImagedCopies(log, source, wallMillis);
       copies.takeBack(isLastLook);
       takeBackTombstones(source);
+      SharedHistory.takeBack(log, source);
       var replicas = new ImagedReplicas(log, source, isLastLook, copies);
       for (int number : source.ledgers(Log.Namespace.GROUP)) {
         var id = new GroupId(number);

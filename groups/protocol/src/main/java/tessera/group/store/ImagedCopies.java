@@ -84,7 +84,7 @@ final class ImagedCopies {
     long bytes = source.contentBytes();
     write(
         new SetAsideCopy(
-            number, group, "", Cause.DECLARED_LOST, wallMillis, 0, bytes, false, 0, true, 0),
+            number, group, "", Cause.DECLARED_LOST, wallMillis, 0, bytes, false, 0, true, 0, ""),
         piecesOf(source));
   }
 

@@ -1,6 +1,8 @@
 package tessera.group.store;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.base.Invariants.invariant;
 
 import java.util.ArrayDeque;
@@ -53,6 +55,10 @@ public final class SetAsideCopies {
   /** Above this number of copies, the oldest is deleted regardless of its age. */
   private static final int MAX_COPIES = 100_000;
 
+  private static final int REPEATS_PER_STEP = 16;
+  private static final long REPEAT_PAUSE_NANOS = MILLISECONDS.toNanos(10);
+  private static final long REPEAT_RETRY_NANOS = SECONDS.toNanos(1);
+
   private final Log log;
   private final Clock clock;
   private final Clock.Timer timer;
@@ -67,6 +73,11 @@ public final class SetAsideCopies {
   /** Each group's latest copy at the start. A crash may have come between it and the erasure. */
   private final Map<GroupId, SetAsideCopy> fromBeforeStart = new HashMap<>();
 
+  /** The numbers of the synced copies whose descriptions may all lie in one sector. */
+  private final BitSet exposed = new BitSet();
+
+  private final Clock.Timer repeatTimer;
+
   private Consumer<SetAsideCopy> lostListener = unused -> {};
   private Consumer<SetAsideCopy> dropListener = unused -> {};
   private long bytes;
@@ -79,6 +90,7 @@ public final class SetAsideCopies {
     this.log = log;
     this.clock = clock;
     this.timer = clock.timer(this::onHour);
+    this.repeatTimer = clock.timer(this::repeatDescriptions);
     this.hours = log.ledger(Log.Namespace.SERVER, SetAsideCopy.HOURS_LEDGER);
     this.parts = new SetAsideParts(log);
     this.added = metrics.counter("replicas_set_aside_total", "Erased replicas whose log was kept.");
@@ -128,15 +140,15 @@ public final class SetAsideCopies {
 
   /**
    * Lets a copy that was declared lost expire like any other, counting from now. It takes the name
-   * that is given here.
+   * and the label that are given here.
    *
    * @param coveringEra the era that has all that the copy has, if that is the reason, or else 0
    */
-  public void release(SetAsideCopy copy, SetAsideCopy.Cause cause, int coveringEra) {
+  public SetAsideCopy release(SetAsideCopy copy, SetAsideCopy.Cause cause, int coveringEra) {
     invariant(lost.remove(copy.number()) != null, "a copy is released once");
     lostBytes -= copy.bytes();
-    changeCause(copy, cause, coveringEra);
     LOG.info("A copy of board {} will now expire ({})", copy.name(), cause);
+    return changeCause(copy, cause, coveringEra);
   }
 
   /** Returns the copies that were released because an era has all that they have, oldest first. */
@@ -159,7 +171,7 @@ public final class SetAsideCopies {
     SetAsideCopy changed =
         copy.nowIn(log)
             .orElseThrow()
-            .named(copy.name())
+            .named(copy.name(), copy.label())
             .withCause(cause, coveringEra, hour, isIntact);
     ledger.putState(describe(changed));
     track(changed);
@@ -169,6 +181,44 @@ public final class SetAsideCopies {
   /** Returns a cursor at the beginning of the copy. */
   public SetAsideCursor open(SetAsideCopy copy) {
     return new SetAsideCursor(copy, log, parts);
+  }
+
+  /** Begins to store a {@linkplain SetAsideCopy#duplicate duplicate} of another server's copy. */
+  public Arrival receive(SetAsideCopy duplicate) {
+    int number = numbers.nextClearBit(1);
+    numbers.set(number);
+    return new Arrival(duplicate.numbered(number));
+  }
+
+  /** A copy on its way in. It is described last, and a start erases parts without a description. */
+  public final class Arrival {
+    private final SetAsideCopy copy;
+    private int count;
+
+    private Arrival(SetAsideCopy copy) {
+      this.copy = copy;
+    }
+
+    public SetAsideCopy copy() {
+      return copy;
+    }
+
+    public void add(byte[] piece, boolean isOfCheckpoint) {
+      parts.put(copy, count++, piece, isOfCheckpoint);
+    }
+
+    public void finish() {
+      SetAsideCopy whole = copy.dividedInto(count);
+      SetAsideCopy.ledgerOf(whole.number(), log).reduceTo(describe(whole));
+      track(whole);
+      lostListener.accept(whole);
+    }
+
+    public void abandon() {
+      parts.erase(copy);
+      numbers.clear(copy.number());
+      dropListener.accept(copy);
+    }
   }
 
   /** Keeps the content of the group's ledger, which the caller then erases. */
@@ -195,7 +245,8 @@ public final class SetAsideCopies {
             false,
             0,
             isIntact,
-            0);
+            0,
+            "");
     takeOver(replica, copy);
     track(copy);
     added.increment();
@@ -208,17 +259,42 @@ public final class SetAsideCopies {
 
   /**
    * Only this record leads to the frames, so it is written twice, to two sectors. Copies that will
-   * expire do without the gap if they come in a crowd, which would hold up the log.
+   * expire do without the gap if they come in a crowd, which would hold up the log. They are
+   * described again after the sync.
    */
   private void takeOver(Ledger replica, SetAsideCopy copy) {
     Ledger ledger = SetAsideCopy.ledgerOf(copy.number(), log);
     ledger.takeOver(replica, describe(copy));
-    if (!isGapUnsynced || (copy.cause() == SetAsideCopy.Cause.DECLARED_LOST && log.hasRoom())) {
+    boolean hasGap =
+        !isGapUnsynced || (copy.cause() == SetAsideCopy.Cause.DECLARED_LOST && log.hasRoom());
+    if (hasGap) {
       log.endBatch();
       isGapUnsynced = true;
       log.afterSync(() -> isGapUnsynced = false);
     }
     ledger.takeOver(replica, describe(copy));
+    if (!hasGap) {
+      log.afterSync(
+          () -> {
+            exposed.set(copy.number());
+            repeatTimer.setWithin(REPEAT_PAUSE_NANOS);
+          });
+    }
+  }
+
+  /** This changes no content, so it does no harm if a number has passed to another copy. */
+  private void repeatDescriptions() {
+    for (int i = 0; i < REPEATS_PER_STEP && !exposed.isEmpty(); i++) {
+      int number = exposed.nextSetBit(0);
+      if (!log.hasRoom() || !SetAsideCopy.ledgerOf(number, log).repeatBase()) {
+        repeatTimer.setAfter(REPEAT_RETRY_NANOS);
+        return;
+      }
+      exposed.clear(number);
+    }
+    if (!exposed.isEmpty()) {
+      repeatTimer.setAfter(REPEAT_PAUSE_NANOS);
+    }
   }
 
   private boolean hasFramesOf(Ledger replica, SetAsideCopy copy) {

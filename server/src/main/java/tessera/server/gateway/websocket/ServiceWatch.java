@@ -21,6 +21,9 @@ import tessera.server.runtime.ServiceLane;
 final class ServiceWatch implements Consumer<Event> {
   private static final int WINDOW_BYTES = 256 << 10;
 
+  /** While the room for unread events is tight, a window must fit a connection's allowance. */
+  private static final int TIGHT_WINDOW_BYTES = 16 << 10;
+
   final BoardFeed feed;
   private final ServiceLane lane;
   private final boolean isLocal;
@@ -83,11 +86,16 @@ final class ServiceWatch implements Consumer<Event> {
       out.add(event, new Delivery(this, event, account, charge));
     }
     bytesInWindow += bytes;
-    if (bytesInWindow > WINDOW_BYTES && !isPaused && !isShared && watch != null) {
+    if (!isPaused && !isShared && watch != null && isWindowFull()) {
       isPaused = true;
       watch.setPaused(true);
       out.add(feed::onSourcePaused);
     }
+  }
+
+  private boolean isWindowFull() {
+    return bytesInWindow > TIGHT_WINDOW_BYTES
+        && (bytesInWindow > WINDOW_BYTES || feed.feeds.resources.unsent.isTight());
   }
 
   /** Opens the next window. */

@@ -3,6 +3,7 @@ package tessera.board.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.EditId;
@@ -45,6 +46,12 @@ public final class BoardMessageTarget implements Target {
             new MultiBoardStep.Ask("n", moved, 9, List.of("m", "n", "o"), 2, equip("f"), eras, 7)),
         new BoardMessage.Asked(new MultiBoardStep.Commit("n", moved, 1, 1, eras, 7)),
         new BoardMessage.Asked(new MultiBoardStep.Inquire("n", moved, 7)),
+        new BoardMessage.Asked(
+            new MultiBoardStep.HandOver(
+                "n",
+                List.of(
+                    new MultiBoardStep.HandOver.Move(
+                        moved, 9, 7, new Answer.Confirmed(Map.of("n", 1L)))))),
         new BoardMessage.Asked(new MultiBoardStep.Revoke("n", moved, 1, eras)),
         new BoardMessage.Asked(new MultiBoardStep.Release("n", moved, 1, 0, eras)),
         edit(1, "a"),

@@ -378,17 +378,6 @@ public final class ReferenceHistory implements Observer {
     return caughtByLoss.contains(edit);
   }
 
-  /** Whether the edit has another's name, which its client has settled. A voter may object. */
-  boolean reusesSettledName(Request.Edit edit) {
-    List<Request.Edit> others =
-        sent.values().stream()
-            .filter(other -> other.client().equals(edit.client()))
-            .filter(other -> !Tag.of(other).equals(Tag.of(edit)))
-            .toList();
-    return others.stream().anyMatch(other -> other.n() == edit.n())
-        && others.stream().anyMatch(other -> other.settled() >= edit.n());
-  }
-
   /** Whether the replica is of the board, and not of a founding that was given up. */
   boolean isCurrent(ReplicaId copy, String board) {
     return isBoard(board) && group(board).equals(Optional.of(copy.group()));

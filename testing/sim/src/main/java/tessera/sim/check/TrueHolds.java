@@ -129,7 +129,7 @@ final class TrueHolds implements Observer {
     if (rejected.reason().equals("aborted")) {
       require(edit.parts().size() > 1, EXPLAINED, "%s got %s", call, rejected);
       require(
-          !sentInPeace.contains(Tag.of(edit)) || reference.reusesSettledName(edit),
+          !sentInPeace.contains(Tag.of(edit)),
           "only a fault aborts an edit",
           "%s got %s",
           call,

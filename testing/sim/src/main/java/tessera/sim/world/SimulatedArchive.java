@@ -33,9 +33,11 @@ public final class SimulatedArchive {
   private final LongSupplier totalBytes;
   private long allowedBytes = Long.MAX_VALUE;
   private long usedBytes;
+  private boolean reportsNoFreeSpace;
   private long changesBeforePowerLoss = Long.MAX_VALUE;
   private long quotaBytes = Long.MAX_VALUE;
   private boolean isUnwritable;
+  private boolean failsNextFolderSync;
   private boolean isUnavailable;
   private ReadErrors readErrors = ReadErrors.NONE;
 
@@ -57,6 +59,11 @@ public final class SimulatedArchive {
     allowedBytes = bytes;
   }
 
+  /** Makes the disk's figures show no free space, although writes still succeed. */
+  public void reportNoFreeSpace(boolean reportsNone) {
+    reportsNoFreeSpace = reportsNone;
+  }
+
   /** Refuses writes beyond this size of the archive, without any sign in the disk's figures. */
   public void setQuota(long bytes) {
     quotaBytes = bytes;
@@ -65,6 +72,11 @@ public final class SimulatedArchive {
   /** Sets whether no file can be made, as on a disk without a free inode. */
   public void setUnwritable(boolean isUnwritable) {
     this.isUnwritable = isUnwritable;
+  }
+
+  /** Has the next file take its name, and then report an error. */
+  public void failNextFolderSync() {
+    failsNextFolderSync = true;
   }
 
   /** Sets whether no file can be opened, as in a process without a free descriptor. */
@@ -183,7 +195,10 @@ public final class SimulatedArchive {
       @Override
       public Space space() {
         long total = totalBytes.getAsLong();
-        return new Space(Math.min(allowedBytes, total / 2), freeBytes.getAsLong(), total);
+        return new Space(
+            Math.min(allowedBytes, total / 2),
+            reportsNoFreeSpace ? 0 : freeBytes.getAsLong(),
+            total);
       }
     };
   }
@@ -206,8 +221,12 @@ public final class SimulatedArchive {
     }
 
     @Override
-    public void commit() {
+    public void commit() throws IOException {
       put(name, content.toByteArray());
+      if (failsNextFolderSync) {
+        failsNextFolderSync = false;
+        throw new IOException("the folder cannot be synced");
+      }
     }
 
     @Override

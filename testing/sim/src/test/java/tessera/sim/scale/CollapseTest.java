@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.sim.check.Violation;
 import tessera.sim.world.ScenarioSeed;
 
 /**
@@ -145,6 +146,18 @@ class CollapseTest {
         run("--scene power --servers 9 --pipelined --load 0.4 --fault-seconds 10 --seconds 5");
 
     assertThat(last(samples).machines().ready()).isEqualTo(9);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the others have no capacity left for its boards",
+      withExceptions = Violation.class)
+  void aFailureWithoutSpareCapacityMakesNoEditWaitOverASecond() {
+    List<Sample> samples =
+        run("--scene kill --servers 9 --pipelined --cost 4 --seconds 4 --every 1");
+
+    double longest = samples.stream().mapToDouble(Sample::longestMillis).max().orElseThrow();
+    Violation.require(longest < 1_000, "a failover takes under a second", "it took %s ms", longest);
   }
 
   private static List<Sample> run(String options) {

@@ -50,6 +50,16 @@ final class SwarmTest {
   }
 
   @Test
+  void uneditedSurvivorsRedoEveryConfirmedEdit() throws InterruptedException, ExecutionException {
+    var runner = new SeedRunner(3, failed -> {});
+    long first = SeedRun.FIRST_WITH_UNEDITED_SURVIVORS;
+
+    runner.run(first, first + SEEDS / 30, Runtime.getRuntime().availableProcessors());
+
+    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
+  }
+
+  @Test
   void rivalSidesBecomeOneAndEveryConfirmedEditStaysReadable()
       throws InterruptedException, ExecutionException {
     var runner = new SeedRunner(3, failed -> {});
