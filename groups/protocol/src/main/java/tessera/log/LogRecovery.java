@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,9 +36,22 @@ final class LogRecovery implements LogScanner.Listener {
 
   /**
    * The changes of a ledger between these positions were skipped by an earlier recovery. That is
-   * void if a later recovery has skipped the record of it.
+   * void if a later recovery has skipped the record of it, unless that recovery is void in turn.
    */
-  private record Skipped(long after, long before) {}
+  private record Skipped(long after, long before) {
+    /** Returns those that are not void, given all in the order of the log. */
+    static List<Skipped> inForce(List<Skipped> all) {
+      var inForce = new ArrayList<Skipped>();
+      long reached = Long.MAX_VALUE;
+      for (int i = all.size() - 1; i >= 0; i--) {
+        if (all.get(i).before() <= reached) {
+          inForce.add(all.get(i));
+          reached = all.get(i).after();
+        }
+      }
+      return inForce;
+    }
+  }
 
   /** The state of one ledger, up to the point to which the log has been read. */
   final class Recovered {
@@ -107,9 +119,9 @@ final class LogRecovery implements LogScanner.Listener {
       } else if (first.kind() == Kind.RESUME) {
         flawed = first.index() != lastChange;
         hasFlawVanished |= first.index() < lastChange;
-        Set<Skipped> ranges = skipped.computeIfAbsent(key, unused -> new HashSet<>());
-        ranges.removeIf(range -> range.before() > first.index() && range.before() < position);
-        ranges.add(new Skipped(first.index(), position));
+        resumptions
+            .computeIfAbsent(key, unused -> new ArrayList<>())
+            .add(new Skipped(first.index(), position));
       }
       if (!flawed || isHistory()) {
         for (LedgerOperation part : parts) {
@@ -127,7 +139,7 @@ final class LogRecovery implements LogScanner.Listener {
     }
 
     private boolean wasSkipped(long position) {
-      return skipped.getOrDefault(key, Set.of()).stream()
+      return skipped.getOrDefault(key, List.of()).stream()
           .anyMatch(range -> range.after() < position && position < range.before());
     }
 
@@ -179,15 +191,16 @@ final class LogRecovery implements LogScanner.Listener {
   private boolean headMissing;
   private boolean tornTail;
   private boolean hasCopiedDamage;
-  private final Map<Long, Set<Skipped>> skipped;
+  private final Map<Long, List<Skipped>> resumptions = new HashMap<>();
+  private final Map<Long, List<Skipped>> skipped;
   private final boolean isSecondPass;
   private boolean hasFlawVanished;
 
   LogRecovery(List<Long> segments, long maxRecords) {
-    this(Set.copyOf(segments), maxRecords, new HashMap<>());
+    this(Set.copyOf(segments), maxRecords, Map.of());
   }
 
-  private LogRecovery(Set<Long> segments, long maxRecords, Map<Long, Set<Skipped>> skipped) {
+  private LogRecovery(Set<Long> segments, long maxRecords, Map<Long, List<Skipped>> skipped) {
     this.maxRecords = maxRecords;
     this.horizon = new IndexHorizon(maxRecords);
     this.segments = segments;
@@ -197,9 +210,12 @@ final class LogRecovery implements LogScanner.Listener {
 
   /** Returns the recovery to read the log with again, if this one has applied skipped changes. */
   Optional<LogRecovery> secondPass() {
-    return hasFlawVanished && !isSecondPass
-        ? Optional.of(new LogRecovery(segments, maxRecords, skipped))
-        : Optional.empty();
+    if (!hasFlawVanished || isSecondPass) {
+      return Optional.empty();
+    }
+    var inForce = new HashMap<Long, List<Skipped>>();
+    resumptions.forEach((key, all) -> inForce.put(key, Skipped.inForce(all)));
+    return Optional.of(new LogRecovery(segments, maxRecords, inForce));
   }
 
   @Override
