@@ -76,7 +76,7 @@ final class PackWriter {
     if (pages.isEmpty()) {
       return Optional.empty();
     }
-    content.number(Formats.OLDEST_WRITTEN).list(pages, Pack.Page::write);
+    content.number(Formats.FIRST_VERSIONED).list(pages, Pack.Page::write);
     byte[] trailer =
         ByteBuffer.allocate(Integer.BYTES).putInt(endBlock(List.of(content)).length()).array();
     unwritten.raw(trailer, 0, trailer.length);

@@ -165,8 +165,8 @@ public final class Salvage {
   private void restore(byte[] snapshot) {
     var in = new Decoder(snapshot);
     long format = in.number();
-    if (format
-        < Formats.OLDEST_WRITTEN) { // The folder's format is the limit in the other direction.
+    // The folder's format is the limit in the other direction.
+    if (format < Formats.FIRST_VERSIONED) {
       Formats.requireReadable("a board's snapshot", format);
     }
     in.number(); // The view.

@@ -66,7 +66,7 @@ final class UnopenedBoard {
 
   private void beginToWait(Decoder checkpoint) {
     long format = Board.readFormat(checkpoint, resources.format().build());
-    if (format < Formats.OLDEST_WRITTEN || board.needsLoggedMessages()) {
+    if (format < Formats.FIRST_VERSIONED || board.needsLoggedMessages()) {
       // The import of an earlier release's history begins at the start, and needs the checkpoint.
       throw new HeapTooSmallException(resources.memory().advice());
     }

@@ -410,7 +410,7 @@ public final class Directory implements State, StreamedState, EraAware {
 
   /** Returns the format that the cluster has finalized. */
   public int format() {
-    return requireNonNullElse(header.format(), Formats.OLDEST_WRITTEN);
+    return requireNonNullElse(header.format(), Formats.FIRST_VERSIONED);
   }
 
   /** Whether an operator has said that servers which are down must not be replaced. */

@@ -16,7 +16,7 @@ record FormatRules(Directory directory) {
 
   Optional<Rejection> objectionTo(ServerEntry server) {
     // A log of format 10 is replayed with registrations that name no build.
-    return Math.max(server.newestFormat(), Formats.OLDEST_WRITTEN) < directory.format()
+    return Math.max(server.newestFormat(), Formats.FIRST_VERSIONED) < directory.format()
         ? ChangeRejection.CONFLICT.because("that build lacks format " + directory.format())
         : Optional.empty();
   }

@@ -326,7 +326,7 @@ class GuardTest {
         new Decoder(
             ByteSource.of(head).followedBy(saved).followedBy(ByteSource.of(tail)).readAll());
     var content = BoardContent.read(in, apps, BoardContent.Observer.NONE);
-    BoardStateMachine.read(content, in, Formats.OLDEST_WRITTEN, unused -> {});
+    BoardStateMachine.read(content, in, Formats.FIRST_VERSIONED, unused -> {});
 
     assertThat(content.state().apply(json("alone"), 1))
         .map(Rejection::reason)

@@ -73,9 +73,9 @@ public sealed interface BoardMessage {
     return out.toBytes();
   }
 
-  /** Encodes this message in the oldest format that this build can write. */
+  /** Encodes this message in format 11, which every cluster can read. */
   default byte[] toBytes() {
-    return toBytes(Formats.OLDEST_WRITTEN);
+    return toBytes(Formats.FIRST_VERSIONED);
   }
 
   /**

@@ -30,7 +30,7 @@ final class PackedClientTest {
 
     assertThat(charged[0]).isEqualTo(table.bytes()).isGreaterThan(5 * packedBytes);
     assertThat(snapshotOf(table)).isEqualTo(snapshot);
-    assertThat(DedupTable.read(new Decoder(snapshot), Formats.OLDEST_WRITTEN).digest())
+    assertThat(DedupTable.read(new Decoder(snapshot), Formats.FIRST_VERSIONED).digest())
         .isEqualTo(table.digest());
     table.packClients();
     assertThat(charged[0]).isEqualTo(packedBytes);

@@ -14,7 +14,7 @@ public record Build(String name, int format) {
 
   /** Works like {@link Formats#requireReadable}, for this build. */
   public void requireReadable(String what, long version) {
-    if (version > format || (version < Formats.OLDEST_WRITTEN && !Formats.isReadable(version))) {
+    if (version > format || (version < Formats.FIRST_VERSIONED && !Formats.isReadable(version))) {
       throw Formats.unreadable(what, version);
     }
   }

@@ -20,9 +20,16 @@ public final class Formats {
 
   /**
    * The oldest format that this build can write. A cluster has it until it is given a later {@link
-   * ActiveFormat}, and a file whose layout has not changed since then still names it.
+   * ActiveFormat}. It rises when a release drops live upgrades from a format, so nothing that is
+   * stored or hashed may depend on it.
    */
   public static final int OLDEST_WRITTEN = 11;
+
+  /**
+   * The first format whose records name their format. A record whose layout has not changed since
+   * then still names it, and boards' digests count from it, so this value must never change.
+   */
+  public static final int FIRST_VERSIONED = 11;
 
   /** The directory records the era in which a deleted board was sealed. */
   public static final int SEALED_ERAS = 12;

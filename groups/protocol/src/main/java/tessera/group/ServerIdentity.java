@@ -134,7 +134,7 @@ public final class ServerIdentity {
   }
 
   void save() {
-    var out = new Encoder().number(Formats.OLDEST_WRITTEN);
+    var out = new Encoder().number(Formats.FIRST_VERSIONED);
     owner.write(out);
     out.fixed64(cluster.id()).flag(isDiskNew).fixed64(seenSeeds).flag(predatesAncestors);
     if (!predatesAncestors) {

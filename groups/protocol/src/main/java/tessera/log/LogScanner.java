@@ -337,9 +337,9 @@ final class LogScanner {
     return lastSynced + 1;
   }
 
-  /** Returns the format that the last batch names, or the oldest that can still be written. */
+  /** Returns the format that the last batch names, or 11 if the log is older or empty. */
   int lastFormat() {
-    return Math.max(newest == null ? 0 : newest.header().format(), Formats.OLDEST_WRITTEN);
+    return Math.max(newest == null ? 0 : newest.header().format(), Formats.FIRST_VERSIONED);
   }
 
   /** Returns the positions of the bad sectors from this one on, but for those of the marks. */

@@ -79,7 +79,7 @@ final class GoldenBytesTest {
         List.of("Create", "Edit", "Decide", "Seal", "Forget", "Retain", "Rebase", "Imported")) {
       for (byte[] specimen : specimensOf("board.machine.BoardMessage$" + kind)) {
         byte[] logged = new Decoder(specimen).bytes();
-        int format = Math.max(BoardMessage.formatOf(logged), Formats.OLDEST_WRITTEN);
+        int format = Math.max(BoardMessage.formatOf(logged), Formats.FIRST_VERSIONED);
         byte[] written = BoardMessage.read(logged).toBytes(format);
         if (BoardMessage.formatOf(logged) == Formats.LAST_UNVERSIONED) {
           logged = Arrays.copyOf(logged, Math.max(logged.length, written.length));

@@ -583,7 +583,7 @@ final class LogRecoveryTest {
     long payload = rig.find("?".repeat(BatchHeader.BYTES));
     byte[] forged = new byte[BatchHeader.BYTES];
     long guessedSalt = 42;
-    new BatchHeader(Formats.OLDEST_WRITTEN, guessedSalt, SEGMENT_BYTES, 99, payload, 0, 0, 0, 0, 0)
+    new BatchHeader(Formats.FIRST_VERSIONED, guessedSalt, SEGMENT_BYTES, 99, payload, 0, 0, 0, 0, 0)
         .write(forged, payload);
     long tornHeader = rig.find("kept") + "kept".length() + LogFrame.HEADER_BYTES;
     rig.disk.flipBit(0, LogOffset.offset(tornHeader));

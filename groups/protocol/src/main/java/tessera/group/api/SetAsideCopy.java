@@ -213,7 +213,7 @@ public record SetAsideCopy(
   public void write(Encoder out) {
     out.number(number).number(group.number()).string(name).choice(cause);
     out.fixed64(wallMillis).number(hour).number(bytes).flag(isPacked).number(parts).flag(wasIntact);
-    out.number(Formats.OLDEST_WRITTEN).number(coveringEra);
+    out.number(Formats.FIRST_VERSIONED).number(coveringEra);
     if (!label.isEmpty()) {
       out.string(label);
     }

@@ -40,7 +40,7 @@ final class ProofCustody {
   int format() {
     return deposit != null && deposit.needsClaim()
         ? Formats.CLAIMED_PROOFS
-        : Formats.OLDEST_WRITTEN;
+        : Formats.FIRST_VERSIONED;
   }
 
   void write(Encoder out, boolean isValid) {

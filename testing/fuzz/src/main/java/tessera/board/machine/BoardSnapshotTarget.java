@@ -25,7 +25,7 @@ public final class BoardSnapshotTarget implements Target, BoardContent.Observer 
   private final AppRegistry apps = new AppRegistry(kinds);
   private final Codec<BoardStateMachine> codec =
       new Codec<>(
-          bytes -> read(new Decoder(bytes), Formats.OLDEST_WRITTEN), BoardSnapshotTarget::write);
+          bytes -> read(new Decoder(bytes), Formats.FIRST_VERSIONED), BoardSnapshotTarget::write);
 
   private static byte[] write(BoardStateMachine machine) {
     var head = new Encoder();
@@ -55,7 +55,7 @@ public final class BoardSnapshotTarget implements Target, BoardContent.Observer 
   @Override
   public boolean feed(byte[] input) {
     boolean isOldest = feed(input, Formats.DISK.oldest());
-    return feed(input, Formats.OLDEST_WRITTEN) || isOldest;
+    return feed(input, Formats.FIRST_VERSIONED) || isOldest;
   }
 
   private boolean feed(byte[] input, long format) {
