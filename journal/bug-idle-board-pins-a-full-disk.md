@@ -14,7 +14,7 @@ A member with a full disk cannot log a comparison of hashes. It could only copy 
 
 ## Fix
 
-A member whose disk is full is sent the latest hash once, even by an idle group (`StabilityTracker`).
+A member whose disk is full is sent the latest hash once, even by an idle group (`SafeTracker`).
 
 If no peer can confirm the state, the log is copied with its damage. A piece that cannot be read becomes a frame that says so (`LOST_PIECE`), and recovery treats that as it would have treated the original:
 the ledger ends there, and the replica is not intact. It keeps its latest promise and roster. Only a full disk does this, since a failed read may succeed later. A replica that has met damage makes a checkpoint as soon as its state is confirmed.

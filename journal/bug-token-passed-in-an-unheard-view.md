@@ -14,7 +14,7 @@ Nobody asked for a new view, because the sequencer was alive and reached a major
 
 ## Fix
 
-The token is passed only in an installed view, so a pass in the log counts as the coordinator's word (`StabilityTracker`).
+The token is passed only in an installed view, so a pass in the log counts as the coordinator's word (`SafeTracker`).
 
 ## Test
 

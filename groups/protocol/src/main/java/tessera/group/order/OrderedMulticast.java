@@ -28,8 +28,8 @@ import tessera.log.Log;
 /**
  * Totally ordered multicast within one view, for one member. It connects the {@link
  * MulticastSender}, {@link Sequencer}, {@link ThriftyQuorum}, {@link HoldBackQueue}, {@link
- * StabilityTracker}, {@link GapRepair} and {@link ReadIndexRounds}. It is closed when the member
- * wedges, and closing it is what stops the member from acknowledging anything more in the view.
+ * SafeTracker}, {@link GapRepair} and {@link ReadIndexRounds}. It is closed when the member wedges,
+ * and closing it is what stops the member from acknowledging anything more in the view.
  *
  * <p>A quiet group's objects are never in the CPU cache, so a message must visit few of them. The
  * parts that most members never need are null until they do, and an entry that arrives in order is
@@ -44,7 +44,7 @@ public final class OrderedMulticast {
 
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
-  private final StabilityTracker stability;
+  private final SafeTracker safety;
   private final PendingMulticasts pendingMulticasts;
   private final StepTrigger trigger;
   private final Log log;
@@ -85,7 +85,7 @@ public final class OrderedMulticast {
     this.log = resources.log();
     this.memory = resources.memory();
     this.divergenceDetector = components.divergenceDetector();
-    this.stability = new StabilityTracker(startPosition, viewMembers, components);
+    this.safety = new SafeTracker(startPosition, viewMembers, components);
     this.sender =
         new MulticastSender(viewMembers, pendingMulticasts, resources.settings().orderBytes());
     this.trigger = components.trigger();
@@ -102,7 +102,7 @@ public final class OrderedMulticast {
     if (depth == 0) {
       return (int) tokenPosition + Prefetch.field(viewMembers) + Prefetch.field(reads);
     }
-    return viewMembers.prefetch(depth - 1) + (depth == 1 ? stability.prefetch(0) : 0);
+    return viewMembers.prefetch(depth - 1) + (depth == 1 ? safety.prefetch(0) : 0);
   }
 
   /** Reads what ordering and announcing an entry need, with the sequencer at depth 0. */
@@ -112,7 +112,7 @@ public final class OrderedMulticast {
 
   /** Returns the position up to which the next step may deliver. */
   public long safeThrough() {
-    return Math.min(stability.safe(), groupLog.last());
+    return Math.min(safety.safe(), groupLog.last());
   }
 
   /** Handles a progress report. Returns false if it or its sender does not belong to this view. */
@@ -121,7 +121,7 @@ public final class OrderedMulticast {
     if (memberIndex < 0 || progress.view() != viewMembers.viewNumber()) {
       return false;
     }
-    stability.onProgress(memberIndex, progress);
+    safety.onProgress(memberIndex, progress);
     // The safe position may be the only sign of an entry that the sequencer never sent here.
     onHeld(
         memberIndex, Math.max(progress.safe(), Math.max(progress.synced(), progress.delivered())));
@@ -170,9 +170,9 @@ public final class OrderedMulticast {
     onHeld(memberIndex, position - 1);
     noticeNewMessages();
     if (isObserved) {
-      stability.want(groupLog.last() + OBSERVED_ENTRIES);
+      safety.want(groupLog.last() + OBSERVED_ENTRIES);
     }
-    stability.step();
+    safety.step();
   }
 
   /** Whether an order has left more to do than to wait for the sync. */
@@ -218,7 +218,7 @@ public final class OrderedMulticast {
     } else if (hasRoom) {
       repair().step();
     }
-    stability.step();
+    safety.step();
     if (sequencer != null && !wasFounded && isFounded()) {
       trigger.nudge(); // Messages may have waited for this.
     }
@@ -253,16 +253,16 @@ public final class OrderedMulticast {
     if (hasBarriers || isReading) {
       ReadIndexRounds rounds = startReading();
       rounds.step();
-      stability.want(rounds.awaitedPosition());
+      safety.want(rounds.awaitedPosition());
       isReading = !rounds.isIdle();
     }
     if (isObserved) {
-      stability.want(groupLog.last() + OBSERVED_ENTRIES);
+      safety.want(groupLog.last() + OBSERVED_ENTRIES);
     }
     if (sequencer != null) {
       sequencer.wakeLinks();
     }
-    stability.announce();
+    safety.announce();
     if (isReading || isSending()) {
       for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
         if (viewMembers.isListening(memberIndex)
@@ -275,11 +275,11 @@ public final class OrderedMulticast {
 
   /** Notes whether the view is stable, so that a sync alone needs no step. */
   public void setSettled(boolean isSettled) {
-    stability.setSettled(isSettled);
+    safety.setSettled(isSettled);
   }
 
   public void announceTo(int memberIndex) {
-    stability.announceTo(memberIndex);
+    safety.announceTo(memberIndex);
   }
 
   /**
@@ -326,7 +326,7 @@ public final class OrderedMulticast {
               Math.min(stable, Math.max(sequencer.announcedTo(memberIndex), syncedBy(memberIndex)));
         }
       } else if (holdsToken()) {
-        stable = Math.min(stable, stability.syncedBy(memberIndex));
+        stable = Math.min(stable, safety.syncedBy(memberIndex));
       } else if (sequencer.hasPendingFor(memberIndex)) {
         stable = Math.min(stable, sequencer.announcedTo(memberIndex));
       }
@@ -339,7 +339,7 @@ public final class OrderedMulticast {
   }
 
   public long syncedBy(int memberIndex) {
-    return stability.syncedBy(memberIndex);
+    return safety.syncedBy(memberIndex);
   }
 
   public boolean holdsToken() {
@@ -362,7 +362,7 @@ public final class OrderedMulticast {
   }
 
   public void close() {
-    stability.close();
+    safety.close();
     if (sequencer != null) {
       sequencer.close();
     }
@@ -445,7 +445,7 @@ public final class OrderedMulticast {
       // The old sequencer may crash before every member has heard of the pass. Acknowledging
       // the pass to all members shows those that missed it that they have an entry to fetch.
       for (int memberIndex = 0; memberIndex < viewMembers.count(); memberIndex++) {
-        stability.onAwaited(memberIndex, logged.tokenPosition());
+        safety.onAwaited(memberIndex, logged.tokenPosition());
       }
     }
     tokenPosition = logged.tokenPosition();
@@ -471,7 +471,7 @@ public final class OrderedMulticast {
       if (groupLog.entry(position) instanceof LogEntry.Message message
           && message.viewNumber() == viewMembers.viewNumber()) {
         viewMembers.set(message.sender(), LOGGED_SEQ, message.multicast().seq());
-        stability.onAwaited(message.sender(), position);
+        safety.onAwaited(message.sender(), position);
       }
     }
     noticedThrough = groupLog.last();

@@ -22,7 +22,7 @@ import tessera.runtime.Clock;
  * late. A member that was not asked gets the entry lazily once it is safe, and so has no reason to
  * acknowledge it promptly.
  *
- * <p>Only latency depends on this class. {@link StabilityTracker} decides what is safe.
+ * <p>Only latency depends on this class. {@link SafeTracker} decides what is safe.
  */
 final class ThriftyQuorum {
   /** How long a server that was late is asked last, by all of this server's groups. */

@@ -37,7 +37,7 @@ import tessera.group.store.GroupLog;
  * acknowledgement of entries that are already safe, and a notice of safe entries to a member that
  * has no sender, reader or observer waiting for them.
  */
-public final class StabilityTracker implements SyncBatcher.Waiter {
+public final class SafeTracker implements SyncBatcher.Waiter {
   /**
    * How long a view that adds a server waits for that server's acknowledgement before it is
    * installed without it. A new server counts as a lost disk until it has logged a view, so if it
@@ -69,7 +69,7 @@ public final class StabilityTracker implements SyncBatcher.Waiter {
   private boolean isSettled;
   private boolean isClosed;
 
-  StabilityTracker(long startPosition, ViewMembers viewMembers, OrderingComponents components) {
+  SafeTracker(long startPosition, ViewMembers viewMembers, OrderingComponents components) {
     this.startPosition = startPosition;
     this.group = components.id().number();
     this.viewMembers = viewMembers;
