@@ -162,6 +162,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void eachControlPackageUsesOnlyThoseBelowIt() {
+    assertLayered("tessera.control.", "fleet survey recovery admin");
+  }
+
+  @Test
   void theGroupLayerIsUsedOnlyThroughItsApiAndItsEntryPoints() {
     noClasses()
         .that()

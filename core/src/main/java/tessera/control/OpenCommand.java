@@ -1,10 +1,12 @@
 package tessera.control;
 
+import java.util.List;
 import tessera.api.Answer;
+import tessera.base.ServerId;
 import tessera.directory.DirectoryChange;
 
 /** An operator's command that has yet to be answered, as its steps see it. */
-interface OpenCommand {
+public interface OpenCommand {
   long deadlineNanos();
 
   /**
@@ -24,5 +26,11 @@ interface OpenCommand {
 
   default void refuse(String why) {
     finish(new Answer.Invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why));
+  }
+
+  default void refuseUnknown(List<ServerId> servers) {
+    finish(
+        new Answer.Invalid(
+            Answer.Invalid.Reason.NO_SUCH_SERVER, "there is no server " + servers.get(0)));
   }
 }

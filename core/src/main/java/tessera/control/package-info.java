@@ -2,10 +2,9 @@
  * The control plane, which brings the fleet into line with the directory and executes operators'
  * commands.
  *
- * <p>The components that found, move and delete boards, and that report failed servers, are
- * reconcilers: each compares the mirror with the actual state and does what is missing. None holds
- * essential state, so a crash at any point is safe. Fleet status and the recovery of a stalled
- * board work even when the directory is down.
+ * <p>From the bottom up, {@code fleet} has the reconcilers, {@code survey} finds out the state of
+ * the servers, {@code recovery} deals with lost majorities, and {@code admin} dispatches the
+ * commands.
  *
  * <p>Everything in this package runs on the server's event loop.
  */

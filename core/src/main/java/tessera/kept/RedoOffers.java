@@ -20,7 +20,7 @@ import tessera.api.Request;
 import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardRefusals;
-import tessera.control.PairComparison;
+import tessera.control.recovery.PairComparison;
 import tessera.discovery.BoardResolver;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;

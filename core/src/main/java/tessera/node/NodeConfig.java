@@ -4,7 +4,7 @@ import java.util.List;
 import tessera.app.App;
 import tessera.base.Address;
 import tessera.base.ServerId;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 import tessera.group.GroupNodeConfig;
 import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;

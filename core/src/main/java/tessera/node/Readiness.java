@@ -9,7 +9,7 @@ import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.board.HistoryCopier;
-import tessera.control.AuditCopies;
+import tessera.control.survey.AuditCopies;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;

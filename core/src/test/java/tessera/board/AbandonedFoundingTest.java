@@ -14,7 +14,7 @@ import tessera.base.Address;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
-import tessera.control.BoardBootstrap;
+import tessera.control.fleet.BoardBootstrap;
 import tessera.directory.BoardSettings;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;

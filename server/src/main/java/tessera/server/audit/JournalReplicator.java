@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
-import tessera.control.AuditCopies;
+import tessera.control.survey.AuditCopies;
 import tessera.directory.ServerEntry;
 import tessera.link.Links;
 import tessera.runtime.Clock;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.base.Member;
-import tessera.control.AuditCopies;
+import tessera.control.survey.AuditCopies;
 import tessera.link.Links;
 import tessera.runtime.Clock;
 import tessera.server.audit.AdminAction.Minimum;

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import tessera.base.Metrics;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.MirrorStore;

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.base.ServerId;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Submission;
 

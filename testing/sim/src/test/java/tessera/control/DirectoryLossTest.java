@@ -25,6 +25,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;

@@ -28,6 +28,7 @@ import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.directory.DirectoryApp;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;

@@ -5,6 +5,7 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;

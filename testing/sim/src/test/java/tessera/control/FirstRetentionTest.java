@@ -13,6 +13,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.backup.BackupArchive;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 

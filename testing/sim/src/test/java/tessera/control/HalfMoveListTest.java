@@ -26,6 +26,7 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardMessage;
+import tessera.control.fleet.FleetSettings;
 import tessera.directory.DirectoryApp;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.directory.DirectoryApp;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;

@@ -29,6 +29,7 @@ import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.group.api.SetAsideCopy;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;

@@ -21,6 +21,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.Build;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.control.survey.AuditCopies;
 import tessera.sim.fleet.SimulatedBoard;
 
 /** A server with a new disk is ready only once it is safe to replace the next disk. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.directory.DirectoryApp;
 import tessera.group.api.Roster;
 import tessera.sim.fleet.FleetLayout;

@@ -30,6 +30,7 @@ import tessera.backup.SalvagedBoard;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
 import tessera.board.Salvage;
+import tessera.control.fleet.FleetSettings;
 import tessera.group.api.Group;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.Log;

@@ -21,6 +21,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.control.fleet.FleetSettings;
 import tessera.group.api.Group;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;

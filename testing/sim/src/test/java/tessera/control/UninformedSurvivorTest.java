@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.control.fleet.FleetSettings;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;

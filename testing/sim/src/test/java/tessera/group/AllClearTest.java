@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 
 /** Tests that no server is said to be ready, or to be spare, before its boards are safe. */
 final class AllClearTest extends HistoryScenario {

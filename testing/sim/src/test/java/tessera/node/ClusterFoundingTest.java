@@ -16,7 +16,7 @@ import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.base.ServerId;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;

@@ -21,7 +21,7 @@ import tessera.api.Request;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 import tessera.group.GroupNode;
 import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;

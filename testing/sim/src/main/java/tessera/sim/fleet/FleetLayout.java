@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;
 import tessera.node.NodeConfig;

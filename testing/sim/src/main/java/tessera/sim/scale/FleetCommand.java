@@ -13,7 +13,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 
 /** The command {@code ./tessera simulate fleet}. */
 @Command(

@@ -21,7 +21,7 @@ import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
 import tessera.client.InProcessClient;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 import tessera.group.api.GroupSettings;
 import tessera.log.LogSettings;
 import tessera.node.NodeConfig;

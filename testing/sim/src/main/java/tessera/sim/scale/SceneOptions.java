@@ -3,7 +3,7 @@ package tessera.sim.scale;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 
 /** The options of {@code ./tessera simulate starved}, which fully determine a run. */
 final class SceneOptions {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
-import tessera.control.FleetSettings;
+import tessera.control.fleet.FleetSettings;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.world.NetworkConditions;
 

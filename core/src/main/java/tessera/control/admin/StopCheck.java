@@ -1,0 +1,205 @@
+package tessera.control.admin;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import tessera.api.Report;
+import tessera.base.Member;
+import tessera.base.ServerId;
+import tessera.control.survey.FleetSurvey;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
+import tessera.directory.FleetPosition;
+
+/**
+ * Judges whether servers can be spared: for a while, as in {@code ok-to-stop}, or for good, as at
+ * the end of a drain. A member counts only if it has just answered a survey, has the board's state
+ * and history, and is neither stopping nor {@linkplain StopClaims claimed} for a stop.
+ */
+final class StopCheck {
+  private static final int MAX_BOARDS_SHOWN = 100;
+
+  private record Replica(ServerId lane, int group) {}
+
+  private final Set<ServerId> stopping;
+  private final Set<Member> claimed;
+  private final Set<ServerId> current;
+  private final Set<Replica> unfit;
+  private final Set<Replica> copying;
+  private final Map<ServerId, Report.Vitals> vitals = new HashMap<>();
+
+  /** The findings are those of a survey without subjects, which lists the unhealthy replicas. */
+  private StopCheck(
+      List<ServerId> stopping, Set<Member> claimed, Directory directory, Report.Findings findings) {
+    this.stopping = Set.copyOf(stopping);
+    this.claimed = claimed;
+    this.current =
+        FleetSurvey.isTruncated(findings) ? Set.of() : FleetSurvey.joinedAmong(findings, directory);
+    this.unfit =
+        findings.replicas().stream()
+            .filter(replica -> !replica.isWorking())
+            .map(replica -> new Replica(replica.server(), replica.group()))
+            .collect(toSet());
+    // Its peers' word counts too, since a replica may be silent, or of a build that does not tell.
+    this.copying =
+        findings.replicas().stream()
+            .filter(Report.Replica::isWorking)
+            .flatMap(
+                replica ->
+                    Stream.ofNullable(replica.copying())
+                        .flatMap(List::stream)
+                        .map(lane -> new Replica(lane, replica.group())))
+            .collect(toSet());
+    findings.vitals().forEach(each -> vitals.put(each.server(), each));
+  }
+
+  static Report.StopCheck of(
+      List<ServerId> stopping, Set<Member> claimed, Directory directory, Report.Findings findings) {
+    var check = new StopCheck(stopping, claimed, directory, findings);
+    List<BoardEntry> blocking = directory.boards().stream().filter(check::blocks).toList();
+    List<Report.StopCheck.Board> lastCopies = check.lastKeptCopies(directory);
+    int count = blocking.size() + lastCopies.size();
+    return new Report.StopCheck(
+        count == 0,
+        count,
+        Stream.concat(blocking.stream().map(check::describe), lastCopies.stream())
+            .limit(MAX_BOARDS_SHOWN)
+            .toList());
+  }
+
+  /**
+   * Finds the set-aside kept copies of which the stopping servers have more than any that stays.
+   */
+  private List<Report.StopCheck.Board> lastKeptCopies(Directory directory) {
+    var last = new LinkedHashSet<Report.StopCheck.Board>();
+    for (Report.KeptCopy copy : directory.keptCopies()) {
+      List<Report.KeptCopy> held = directory.keptCopies(copy.board());
+      if (stops(copy.server())
+          && copy.setAsideAt() != null
+          && copy.seq() != null
+          && held.stream()
+              .noneMatch(it -> it.covers(copy) && !stops(it.server()) && stays(it.server()))) {
+        List<ServerId> holders = held.stream().map(Report.KeptCopy::server).toList();
+        last.add(
+            new Report.StopCheck.Board(
+                copy.board(), holders, holders.stream().filter(it -> !stops(it)).toList()));
+      }
+    }
+    return List.copyOf(last);
+  }
+
+  /**
+   * Returns the boards that lack whole copies of their history until some replicas have finished.
+   */
+  static List<Report.Copying> copiesUnderWay(Directory directory, Report.Findings findings) {
+    var check = new StopCheck(List.of(), Set.of(), directory, findings);
+    var copies = new ArrayList<Report.Copying>();
+    for (BoardEntry board : directory.boards()) {
+      List<ServerId> left =
+          board.roster().servers().stream().filter(it -> check.copies(it, board)).toList();
+      if (!left.isEmpty() && board.roster().size() - left.size() < board.replicas()) {
+        copies.add(new Report.Copying(board.name(), left));
+      }
+    }
+    return copies;
+  }
+
+  /**
+   * Whether every board has its copies, so that a server which {@link #isEmpty} may be wiped.
+   * Nobody records which boards that server has held. So some member of each must have answered,
+   * unless all are known to be down.
+   */
+  static boolean areAllCopiesMade(Directory directory, Report.Findings findings) {
+    Set<ServerId> answered = findings.vitals().stream().map(Report.Vitals::server).collect(toSet());
+    Set<ServerId> down =
+        directory.positions().stream()
+            .filter(FleetPosition::isDown)
+            .map(FleetPosition::id)
+            .collect(toSet());
+    return !FleetSurvey.isTruncated(findings)
+        && copiesUnderWay(directory, findings).isEmpty()
+        && directory.boards().stream()
+            .map(board -> ServerId.hostsOf(board.roster().servers()))
+            .allMatch(
+                hosts -> hosts.stream().anyMatch(answered::contains) || down.containsAll(hosts));
+  }
+
+  /**
+   * Whether a server without replicas has said that it has no kept copies either, and will join no
+   * roster. One of format 11 does not say the latter.
+   */
+  static boolean isEmpty(Report.Vitals vitals) {
+    return !Boolean.FALSE.equals(vitals.closed()) && vitals.lostCopies() == 0;
+  }
+
+  /**
+   * A board that moves may be at any roster on its way, so the smallest of them sets the limit. As
+   * many members as make a majority of that one must also have the whole history.
+   */
+  private boolean blocks(BoardEntry board) {
+    long stopped = board.involved().stream().filter(this::stops).count();
+    if (stopped == 0) {
+      return false;
+    }
+    int size = board.roster().size();
+    int smallest = board.target().isEmpty() ? size : Math.min(size, board.target().size());
+    List<ServerId> absent = absentFrom(board);
+    long whole =
+        board.roster().servers().stream()
+            .filter(lane -> !stops(lane) && !absent.contains(lane) && !copies(lane, board))
+            .count();
+    return stopped + absent.size() > (smallest - 1) / 2 || whole <= smallest / 2;
+  }
+
+  private boolean copies(ServerId lane, BoardEntry board) {
+    return copying.contains(new Replica(lane, board.group().number()));
+  }
+
+  /**
+   * A member can work now and yet be of no use then: its disk is full, or another that stays cannot
+   * reach it.
+   */
+  private List<ServerId> absentFrom(BoardEntry board) {
+    List<ServerId> staying = board.involved().stream().filter(lane -> !stops(lane)).toList();
+    List<Report.Vitals> working =
+        staying.stream()
+            .filter(lane -> works(lane, board))
+            .map(lane -> requireNonNull(vitals.get(lane.host())))
+            .toList();
+    return staying.stream()
+        .filter(lane -> !works(lane, board) || working.stream().anyMatch(it -> it.cannotUse(lane)))
+        .toList();
+  }
+
+  /** A newcomer is admitted only after it has caught up, so until then it costs no majority. */
+  private boolean works(ServerId lane, BoardEntry board) {
+    return stays(lane)
+        && !(board.roster().contains(lane)
+            && unfit.contains(new Replica(lane, board.group().number())));
+  }
+
+  private boolean stays(ServerId lane) {
+    return current.contains(lane.host())
+        && !claimed.contains(
+            new Member(lane.host(), requireNonNull(vitals.get(lane.host())).incarnationOf(0)));
+  }
+
+  private boolean stops(ServerId lane) {
+    return stopping.contains(lane.host());
+  }
+
+  private Report.StopCheck.Board describe(BoardEntry board) {
+    Stream<ServerId> incomplete =
+        board.roster().servers().stream().filter(lane -> !stops(lane) && copies(lane, board));
+    List<ServerId> absent =
+        Stream.concat(absentFrom(board).stream(), incomplete).distinct().toList();
+    return new Report.StopCheck.Board(board.name(), board.roster().servers(), absent);
+  }
+}

@@ -1,0 +1,242 @@
+package tessera.control.survey;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Command;
+import tessera.api.Command.Survey.Subject;
+import tessera.api.Report;
+import tessera.app.StateHash;
+import tessera.base.Counter;
+import tessera.base.Member;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
+import tessera.board.HistoryCopier;
+import tessera.directory.BoardEntry;
+import tessera.directory.DirectoryApp;
+import tessera.directory.DirectoryMirror;
+import tessera.directory.LocalAssignments;
+import tessera.group.api.Group;
+import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
+import tessera.group.replica.ReplicaManager;
+
+/**
+ * Reports this lane's state in a survey, and applies an operator's recovery orders to its replicas.
+ * It contacts no other server.
+ */
+public final class LocalStatusReporter {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalStatusReporter.class);
+  private static final Roster NO_ROSTER = new Roster(List.of());
+
+  private final ServerId self;
+  private final LocalAssignments assignments;
+  private final DirectoryMirror mirror;
+  private final ReplicaManager groups;
+  private final BoardTable boards;
+  private final Supplier<AuditCopies> auditCopies;
+  private final Consumer<Runnable> afterSync;
+  private final LatencyHistogram latencies;
+  private final Counter viewsInstalled;
+
+  public LocalStatusReporter(
+      ServerId self,
+      LocalAssignments assignments,
+      DirectoryMirror mirror,
+      ReplicaManager groups,
+      BoardTable boards,
+      Supplier<AuditCopies> auditCopies,
+      Consumer<Runnable> afterSync,
+      LatencyHistogram latencies,
+      Metrics metrics) {
+    this.self = self;
+    this.assignments = assignments;
+    this.mirror = mirror;
+    this.groups = groups;
+    this.boards = boards;
+    this.auditCopies = auditCopies;
+    this.afterSync = afterSync;
+    this.latencies = latencies;
+    metrics.gauge(
+        "edit_wait_p99_microseconds",
+        "Of the edits confirmed here in the last 5 to 10 s.",
+        Metrics.Merge.MAX,
+        latencies::p99Micros);
+    this.viewsInstalled = metrics.counter("views_installed_total", "");
+  }
+
+  public Report.Findings examine(List<Subject> subjects) {
+    List<Report.Replica> replicas =
+        subjects.isEmpty()
+            ? troubled()
+            : subjects.stream().map(this::examine).flatMap(Optional::stream).toList();
+    int tokens = (int) boards.all().stream().filter(board -> board.group().isSequencer()).count();
+    var vitals =
+        new Report.Vitals(
+            self,
+            tokens,
+            latencies.editsPerSecond(),
+            latencies.p99Micros(),
+            viewsInstalled.value(),
+            groups.lostCopies() + boards.frozen().size(),
+            1,
+            List.of(groups.incarnation()),
+            null,
+            null,
+            mirror.directory().isBeingEmptied(self) && auditCopies.get().arePassedOn(),
+            boards.lacksRoom() ? List.of(self) : null);
+    return new Report.Findings(List.of(vitals), replicas);
+  }
+
+  private List<Report.Replica> troubled() {
+    // One sound replica shows that this server is not empty yet, to an asker whose directory lags.
+    Stream<Board> sample =
+        mirror.directory().isBeingEmptied(self)
+            ? boards.all().stream().filter(board -> !isTroubled(board)).limit(1)
+            : Stream.empty();
+    return Stream.concat(
+            Stream.concat(sample, boards.all().stream().filter(this::isTroubled))
+                .map(this::describe),
+            assignments.groups().stream()
+                .filter(id -> boards.get(id) == null)
+                .map(id -> missing(id, NO_ROSTER)))
+        .toList();
+  }
+
+  private boolean isTroubled(Board board) {
+    return !isWorking(board)
+        || board.isInDoubt()
+        || isUnrecorded(board)
+        || !board.tooSmall().isEmpty()
+        || !board.group().holdersOfLeavers().isEmpty()
+        || !HistoryCopier.gapsOf(board).isEmpty();
+  }
+
+  /** Whether the directory, as far as this server knows, has yet to hear that it is a member. */
+  private boolean isUnrecorded(Board board) {
+    BoardEntry entry = mirror.directory().boardOf(board.group().id());
+    return entry == null || !entry.roster().contains(self);
+  }
+
+  private Optional<Report.Replica> examine(Subject subject) {
+    var id = new GroupId(subject.group());
+    Board board = boards.get(id);
+    if (board != null) {
+      return Optional.of(describe(board));
+    }
+    BoardEntry entry = mirror.directory().boardOf(id);
+    Roster known =
+        (entry == null ? NO_ROSTER : entry.roster())
+            .orLater(groups.rosterInTombstone(id).orElse(NO_ROSTER));
+    if (known.epoch() > subject.epoch()) {
+      return Optional.of(missing(id, known));
+    }
+    return assignments.groups().contains(id)
+        ? Optional.of(missing(id, NO_ROSTER))
+        : Optional.empty();
+  }
+
+  /**
+   * Applies a {@code vouch}. A replica that has resumed work or changed its roster since the survey
+   * is skipped, and the answer lists only the others. The answer waits for a sync, so that a crash
+   * cannot undo what was reported as done.
+   */
+  public void rescue(Command.Rescue rescue, Consumer<List<Command.Rescue.Order>> done) {
+    var rescued = new ArrayList<Command.Rescue.Order>();
+    for (Command.Rescue.Order order : rescue.orders()) {
+      Board board = boards.get(new GroupId(order.group()));
+      if (board != null
+          && !isWorking(board)
+          && board.group().roster().epoch() <= order.epoch()
+          && board.group().vouch()) {
+        rescued.add(order);
+      }
+    }
+    if (!rescued.isEmpty()) {
+      LOG.info("{} takes an operator's word for {} stalled boards", self, rescued.size());
+    }
+    afterSync.accept(() -> done.accept(rescued));
+  }
+
+  public static boolean isWorking(Board board) {
+    Group.Status status = board.group().status();
+    return status == Group.Status.MEMBER || status == Group.Status.CHANGING_VIEW;
+  }
+
+  /**
+   * Describes a replica that should be here but is not. A wiped server learns of a group from its
+   * other members, unless they are gone too.
+   */
+  private Report.Replica missing(GroupId id, Roster known) {
+    return new Report.Replica(
+        self,
+        "",
+        id.number(),
+        "catching_up",
+        0,
+        List.of(),
+        null,
+        0,
+        StateHash.ZERO.toString(),
+        known.epoch(),
+        known.servers(),
+        List.of(self),
+        List.of(),
+        List.of(),
+        0,
+        null,
+        null,
+        null);
+  }
+
+  /** Such a replica is no copy. To go on from it would be to go on without the board. */
+  private boolean hasNeverArrived(Group group) {
+    return group.hasOnlyViews()
+        && !group.lacksMemoryAt(self)
+        && !group.id().equals(DirectoryApp.GROUP);
+  }
+
+  private String statusOf(Group group) {
+    if (group.isFrozen()) {
+      return Report.Replica.FROZEN;
+    }
+    return group.lacksMemoryAt(self)
+        ? Report.Replica.SHORT_OF_MEMORY
+        : group.status().name().toLowerCase(Locale.ROOT);
+  }
+
+  private Report.Replica describe(Board board) {
+    Group group = board.group();
+    group.deliverDeferred();
+    if (!isWorking(board) && hasNeverArrived(group)) {
+      return missing(group.id(), group.roster());
+    }
+    return new Report.Replica(
+        self,
+        board.name(),
+        group.id().number(),
+        statusOf(group),
+        group.view().number(),
+        group.view().members().stream().map(Member::server).toList(),
+        group.sequencer(),
+        board.storedSeq(),
+        board.hash().toString(),
+        group.roster().epoch(),
+        group.roster().servers(),
+        isWorking(board) ? List.of() : group.waitingFor(),
+        isWorking(board) ? List.of() : group.supplanted(),
+        board.doubts(),
+        group.logEra(),
+        group.holdersOfLeavers(),
+        HistoryCopier.gapsOf(board),
+        board.tooSmall());
+  }
+}
