@@ -209,7 +209,7 @@
     <!--
       The formatter and the static checks. -Dquick leaves them out, as the launcher does, and so
       builds sooner. It is off so that an ordinary build finds what they find. Use it between edits.
-      The time that it saves was not measured. No journal entry covers it; journal/launcher.md
+      The time that it saves was not measured. No journal entry covers it; journal/decisions/launcher.md
       describes the launcher's build.
     -->
     <profile>

@@ -109,7 +109,7 @@
     <!--
       Every build compiles the JMH benchmarks. With -Dquick -Pjmh they can also be run. That is off
       because it needs an annotation processor that no test does. Turn it on to time the berth plan
-      alone. It has no measured gain of its own. See journal/berth-plan-speed.md.
+      alone. It has no measured gain of its own. See journal/experiments/berth-plan-speed.md.
     -->
     <profile>
       <id>jmh</id>

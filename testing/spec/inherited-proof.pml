@@ -15,7 +15,7 @@
  * the mark. Its disk is empty or, with -DCOPIED_DISK, a copy. With -DALONE it never starts.
  *
  * Each switch is off by default, and inherited-proof.searches turns it on where it is needed. See
- * journal/restart-beside-a-dead-server.md.
+ * journal/decisions/restart-beside-a-dead-server.md.
  */
 
 #define HEIR_CONFIRMS 4

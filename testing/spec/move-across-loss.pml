@@ -9,7 +9,7 @@
  * through a stale route. README.md gives the bounds and the broken variants.
  *
  * Each #ifdef switch is off by default, and breaks a rule to show that the search notices.
- * move-across-loss.searches turns each on. See journal/moves-across-a-loss.md.
+ * move-across-loss.searches turns each on. See journal/decisions/moves-across-a-loss.md.
  */
 
 #define HOLDS 3 /* times that one line of the voter's eras holds the part */

@@ -12,7 +12,7 @@
  *
  * Each #ifdef switch is off by default. It either breaks a rule, to show that the search notices,
  * or adds behaviour at the price of more states. multi-board.searches turns each on where it is
- * needed, and README.md has the figures that were measured. See journal/multi-board-model.md.
+ * needed, and README.md has the figures that were measured. See journal/decisions/multi-board-model.md.
  */
 
 #define BOARDS 3

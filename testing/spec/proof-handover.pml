@@ -8,7 +8,7 @@
  * copied with what is not synced yet. The copy may be put into either place, any number of times.
  *
  * Each switch is off by default. It breaks a rule, and proof-handover.searches turns it on to show
- * that the search notices. See journal/claiming-a-proof.md.
+ * that the search notices. See journal/decisions/claiming-a-proof.md.
  */
 
 #ifndef STARTS

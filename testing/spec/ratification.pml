@@ -7,7 +7,7 @@
  * or a ratification. The first era may work on. A message stays sent for ever.
  *
  * Each #ifdef switch is off by default, and breaks a rule to show that the search notices.
- * ratification.searches turns each on. See journal/cheaper-moves.md.
+ * ratification.searches turns each on. See journal/experiments/cheaper-moves.md.
  */
 
 #define NONE 0

@@ -12,7 +12,7 @@
  *
  * Each #ifdef switch is off by default. It either breaks a rule, to show that the search notices,
  * or adds behaviour at the price of more states. roster-change.searches turns each on where it is
- * needed, and README.md has the figures that were measured. See journal/roster-model.md.
+ * needed, and README.md has the figures that were measured. See journal/decisions/roster-model.md.
  */
 
 #ifndef SERVERS
@@ -298,7 +298,7 @@ inline join() {
 #define cutView view[lastViewOf(cut)]
 #define cutIsAhead (cutView.epoch > base)
 
-#ifdef QUORUM_OF_BOTH /* not built; see journal/connected-majorities-that-wait.md */
+#ifdef QUORUM_OF_BOTH /* not built; see journal/decisions/connected-majorities-that-wait.md */
 #define mayCarryOn (!cutIsAhead || size(cutView.roster ^ judge) < 2 || isQuorum(reporters, cutView.roster))
 #else
 #define mayCarryOn true

@@ -14,7 +14,7 @@
  * Each #ifdef switch is off by default. It either breaks a rule, to show that the search notices,
  * or adds behaviour at the price of more states. two-processes.searches turns each on where it is
  * needed, and README.md has the figures that were measured. See
- * journal/bug-replaced-server-forks-the-board.md.
+ * journal/bugs/replaced-server-forks-the-board.md.
  */
 
 #ifndef SERVERS

@@ -13,7 +13,7 @@
  *
  * Each #ifdef switch is off by default. It either breaks a rule, to show that the search notices,
  * or adds behaviour at the price of more states. view-change.searches turns each on where it is
- * needed, and README.md has the figures that were measured. See journal/view-change-model.md.
+ * needed, and README.md has the figures that were measured. See journal/decisions/view-change-model.md.
  */
 
 #ifndef VIEWS

@@ -23,7 +23,7 @@ export interface Options {
    * A store lets edits survive a reload or a closed tab. There is none by default, because
    * `indexedDbStore()` needs a browser, and each edit then waits for a write before it is sent.
    * Give one in any page. Neither the gain nor that wait was measured. See
-   * journal/optimistic-rebase.md.
+   * journal/decisions/optimistic-rebase.md.
    */
   readonly store?: Store;
   /** Whether to use the cluster's other servers too. Turn it off behind a proxy. Default true. */

@@ -36,7 +36,7 @@ record Options(
         case "--threads" -> threads = Integer.parseInt(words.next());
         // This lets threads leave a busy core. It is off because the p99 was 3.4 ms pinned and up
         // to 400 ms unpinned, at 150,000 edits/s. Turn it on if the machine has other work. The
-        // gain there was not measured. See journal/limit-program.md.
+        // gain there was not measured. See journal/experiments/limit-program.md.
         case "--unpinned" -> cores = List.of();
         case "lone" -> rates.add(Step.ONE_AT_A_TIME);
         default -> rates.add(Integer.parseUnsignedInt(word));

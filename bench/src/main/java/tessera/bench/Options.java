@@ -83,7 +83,7 @@ final class Options {
 
   // This lets threads leave a busy core. It is off because pinned servers are quicker on a quiet
   // machine: a p50 of 2.5 ms against 5.9 at 30,000 edits/s. Turn it on if the machine has other
-  // work. The gain there was not measured. See journal/own-cores.md.
+  // work. The gain there was not measured. See journal/experiments/own-cores.md.
   @Option(names = "--unpinned", description = "Lets them and the generator share all cores.")
   boolean unpinned;
 
@@ -105,7 +105,7 @@ final class Options {
 
   // This and --pause show how long edits wait through a failover: at most 1,073 and 782 ms in one
   // run each, at a third of the peak. They are off because a fault spoils the figures of a calm
-  // run. Turn them on after a change to failover. See journal/failures-of-scale.md.
+  // run. Turn them on after a change to failover. See journal/runs/failures-of-scale.md.
   @Option(
       names = "--kill",
       paramLabel = "SECOND",
@@ -120,7 +120,7 @@ final class Options {
 
   // This and --drain show what moving boards costs under load. They are off because they spoil the
   // figures of a calm run. Turn them on, with the workload sixty, after a change to placement or
-  // rosters. They have no measured gain of their own. See journal/fleet-at-scale.md.
+  // rosters. They have no measured gain of their own. See journal/runs/fleet-at-scale.md.
   @Option(
       names = "--add",
       paramLabel = "SECOND",
@@ -147,7 +147,7 @@ final class Options {
 
   // This measures real machines and networks. It is off because the run leaves its boards in that
   // cluster. Turn it on for a cluster that is meant for tests. The gain was not measured. See
-  // journal/fleet-runs.md.
+  // journal/runs/fleet-runs.md.
   @Option(
       names = "--url",
       split = ",",
@@ -165,7 +165,8 @@ final class Options {
 
   // With --part, --run and --start-at, this offers more load than one machine can. It is off
   // because it needs several machines whose clocks agree. Turn it on for a fleet, with about one
-  // part for 16 servers. The gain was not measured. See journal/fleet-runs.md and docs/bench.md.
+  // part for 16 servers. The gain was not measured. See journal/runs/fleet-runs.md and
+  // docs/bench.md.
   @Option(
       names = "--parts",
       paramLabel = "N",
@@ -189,7 +190,7 @@ final class Options {
 
   // This lets phases be cut out of one long run afterwards, even if it does not finish. It is off
   // because a run of one phase needs only its report. Turn it on when faults are injected from
-  // outside. The gain was not measured. See journal/fleet-runs.md.
+  // outside. The gain was not measured. See journal/runs/fleet-runs.md.
   @Option(
       names = "--counter-log",
       paramLabel = "FILE.GZ",

@@ -84,7 +84,7 @@ public final class Session implements AutoCloseable {
    *
    * <p>Multi-board edits can then be in flight together too, and an edit that is {@code held}
    * delays no other. It is not the default, because a user's edits could overtake each other. Use
-   * it for many moves whose order does not matter. See journal/pipelined-edits.md.
+   * it for many moves whose order does not matter. See journal/decisions/pipelined-edits.md.
    */
   public CompletableFuture<Outcome> editUnordered(Edit edit) {
     return submit(edit, EditQueue::submitUnordered);
@@ -224,7 +224,7 @@ public final class Session implements AutoCloseable {
    *
    * <p>It is off by default, because that server must forward what another would answer itself.
    * Turn it on to behave like such a client, as the load generator does for its stray planners. No
-   * gain was measured. See journal/ordering.md.
+   * gain was measured. See journal/decisions/ordering.md.
    */
   public void stayWith(String server) {
     owner.run(() -> pool.stayWith(server));

@@ -3,7 +3,8 @@ package tessera.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * The numbers of admission control. journal/admission.md has the runs that are cited here.
+ * The numbers of admission control. journal/decisions/admission.md has the runs that are cited
+ * here.
  *
  * @param window bounds the weight of the open edits. One subject can take half of it, which allows
  *     40,000 edits a second when each takes 100 ms. Tighter limits only cost throughput

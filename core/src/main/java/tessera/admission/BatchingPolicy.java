@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 /**
  * Decides how long a busy server waits on purpose, so that more work shares each wake-up, datagram
  * and sync. The closer the server is to saturation, the longer an edit waits in queues anyway, and
- * the longer the wait that is worth its cost. journal/batching.md and journal/default-settings.md
- * have the evidence for each number.
+ * the longer the wait that is worth its cost. journal/experiments/batching.md and
+ * journal/experiments/default-settings.md have the evidence for each number.
  *
  * <p>Either the protocol thread or the processors as a whole can be what is saturated. With spare
  * cores only the first happens. On one core the gateway, the log and the kernel take most of the

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Notices when a hypervisor withholds much of the server's processor. Such a spell lasts for
  * seconds, and within it the server may stand still for longer than the failure detector allows. A
  * server that has passed its tokens on by then costs no view change. See
- * journal/full-size-again.md.
+ * journal/runs/full-size-again.md.
  */
 public final class StolenTimeMonitor {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(500);

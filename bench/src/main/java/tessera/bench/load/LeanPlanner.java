@@ -13,7 +13,7 @@ import tessera.client.Outcome;
 /**
  * A planner that sends what a {@link LibraryPlanner} would send to a healthy cluster, and feeds the
  * same checks, for less processor time. It resends and reconnects, but does not notice a silent
- * server or fail over, so runs with faults do not use it. See journal/lean-planners.md.
+ * server or fail over, so runs with faults do not use it. See journal/experiments/lean-planners.md.
  */
 final class LeanPlanner implements Planner {
   private static final int ANY_SERVER = -1;

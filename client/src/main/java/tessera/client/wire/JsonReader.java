@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * forbids.
  *
  * <p>A message is a few hundred bytes, most of which are passed on unparsed. Setting up a general
- * parser for each message cost more than parsing it; see {@code journal/generator-speed.md}.
+ * parser for each message cost more than parsing it; see {@code
+ * journal/experiments/generator-speed.md}.
  */
 public final class JsonReader {
   private static final int MAX_DEPTH = 500;

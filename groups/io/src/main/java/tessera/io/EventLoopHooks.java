@@ -28,7 +28,8 @@ public interface EventLoopHooks {
    *
    * <p>It is off by default, because polling keeps a core busy and pacing adds latency. Override it
    * to poll on a core of the server's own. There, at 30,000 edits/s, the p99 was 8 to 9 ms with
-   * polling and 22 to 24 ms with sleeping, in two seconds of each. See journal/own-cores.md.
+   * polling and 22 to 24 ms with sleeping, in two seconds of each. See
+   * journal/experiments/own-cores.md.
    */
   default boolean awaitNextTurn() {
     return false;

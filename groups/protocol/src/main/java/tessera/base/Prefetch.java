@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Following them costs a cache miss apiece, one after the other. A prefetcher takes the first hop
  * for many groups, then the second, and so on. Those reads are independent, so the processor
  * overlaps them, but only if they are a few instructions apart. Each hop therefore needs a loop of
- * its own whose body is inlined. See journal/overlapping-misses.md.
+ * its own whose body is inlined. See journal/experiments/overlapping-misses.md.
  *
  * <p>By convention, {@code prefetch(depth)} reads the objects that are so many references away,
  * changes nothing, and is called with a constant. The JVM lays an object out with its numbers first

@@ -4,7 +4,7 @@ package tessera.server.auth;
  * The rule for the length of a {@code client}. Its first 64 characters are free, and only its
  * user's name may follow them. Edits and presence carry their client to every watcher and into the
  * history, so a page can show the name in place of an identity provider's opaque subject.
- * journal/names.md has the reasons.
+ * journal/decisions/names.md has the reasons.
  */
 public final class NamedClients {
   private static final int FREE_CHARS = 64;

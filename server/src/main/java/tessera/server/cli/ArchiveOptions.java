@@ -24,7 +24,8 @@ final class ArchiveOptions {
   int waitSeconds = 120;
 
   // The history can be thousands of times the size of the states. This is off because history is
-  // confirmed data. Turn it on if time or room is short. See journal/history-in-backups.md.
+  // confirmed data. Turn it on if time or room is short. See
+  // journal/decisions/history-in-backups.md.
   @Option(names = "--without-history", description = "Only the states, which is much faster.")
   boolean isWithoutHistory;
 

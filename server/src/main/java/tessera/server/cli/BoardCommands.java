@@ -39,7 +39,8 @@ public final class BoardCommands {
       // This puts related boards in one cell. Of 200 ports on 800 servers, 184 then lay in one
       // cell. It is off because only the caller knows which boards belong together, and it makes
       // the load less even: 90 to 131 replicas a server against 109 to 111. Set it for boards that
-      // share multi-board edits. The gain in latency was not measured. See journal/placement.md.
+      // share multi-board edits. The gain in latency was not measured. See
+      // journal/decisions/placement.md.
       @Option(
               names = "--affinity",
               paramLabel = "NAME",

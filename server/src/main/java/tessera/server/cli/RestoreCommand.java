@@ -53,7 +53,8 @@ final class RestoreCommand implements Callable<Integer> {
   // This keeps each seq as it was, instead of a jump to 16 digits. It is off because the numbers
   // beyond the backup are then given again, and an old watcher would apply new edits to the wrong
   // state. Turn it on only for a copy that no old client reaches, or if an earlier restore ran on a
-  // clock that was ahead. The gain was not measured. See journal/backup.md and docs/backup.md.
+  // clock that was ahead. The gain was not measured. See journal/decisions/backup.md and
+  // docs/backup.md.
   @Option(
       names = "--keep-seqs",
       description = "Keeps every board's seq. Safe only if no client of the old cluster is left.")

@@ -32,7 +32,7 @@ final class SecurityOptions {
   // With --tls-key, this keeps tokens and edits from being read on the network. It is off because
   // only the operator has a certificate. Turn it on to listen beyond loopback. That gain has no
   // figure. An edit cost 250 µs of CPU against 234, in one run each at 4,500 edits/s, and the peak
-  // was not measured. See journal/security.md.
+  // was not measured. See journal/decisions/security.md.
   @Option(
       names = "--tls-cert",
       paramLabel = "FILE",
@@ -44,14 +44,15 @@ final class SecurityOptions {
 
   // This spares a server the certificate, and the CPU of TLS: 234 µs an edit against 250, in one
   // run each. It is off because anyone on the path could then read the clients' tokens. Turn it on
-  // behind a proxy that terminates TLS, or on a network that you trust. See journal/security.md and
+  // behind a proxy that terminates TLS, or on a network that you trust. See
+  // journal/decisions/security.md and
   // SECURITY.md.
   @Option(names = "--allow-plaintext", description = "Listens beyond loopback without TLS.")
   boolean allowPlaintext;
 
   // This lets a page of another site call the server. It is off so that a foreign page cannot reach
   // a server through a planner's browser. Turn it on for your own sites, and for a load balancer's
-  // name. The gain was not measured. See journal/bug-foreign-pages.md.
+  // name. The gain was not measured. See journal/bugs/foreign-pages.md.
   @Option(
       names = "--allow-origin",
       split = ",",
@@ -62,7 +63,7 @@ final class SecurityOptions {
   // With --token-issuer and --token-audience, this lets people use an identity provider's tokens,
   // so that nobody has to issue them from the cluster's secret. It is off because whoever holds
   // those keys can grant any right. Turn it on if you have a provider. The gain was not measured.
-  // See journal/security.md.
+  // See journal/decisions/security.md.
   @Option(
       names = "--jwks",
       paramLabel = "URL",
@@ -83,7 +84,7 @@ final class SecurityOptions {
 
   // This lets planners sign in on the page instead of pasting a token. It is off because it needs
   // --jwks, and a client that is registered at the provider. Turn it on once you have both. The
-  // gain was not measured. See journal/names.md.
+  // gain was not measured. See journal/decisions/names.md.
   @Option(
       names = "--sign-in-client",
       paramLabel = "ID",

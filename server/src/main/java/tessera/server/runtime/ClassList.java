@@ -10,7 +10,7 @@ import org.objectweb.asm.ClassReader;
 /**
  * Lists all classes and lambdas of some jars, for the launcher's class archive. A training run
  * would miss those of a failover, and the JVM would then generate them while clients wait. See
- * journal/short-failovers.md.
+ * journal/experiments/short-failovers.md.
  */
 public final class ClassList {
   private static final int CONSTANT_INVOKE_DYNAMIC = 18;

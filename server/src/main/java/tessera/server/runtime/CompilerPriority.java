@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the JVM's optimising compiler from competing with the protocol for a server's only core.
  * The JVM's own option would also hold back its quick compiler, and a restart would then replay the
- * log in the interpreter. See journal/quick-restarts.md.
+ * log in the interpreter. See journal/decisions/quick-restarts.md.
  */
 public final class CompilerPriority {
   private static final Path THREADS = Path.of("/proc/self/task");

@@ -4,8 +4,8 @@ import java.nio.file.Path;
 import tessera.api.ServerHeap;
 
 /**
- * What a server may use, and how many threads that is worth. journal/lanes-in-one-process.md has
- * the measurements.
+ * What a server may use, and how many threads that is worth.
+ * journal/decisions/lanes-in-one-process.md has the measurements.
  *
  * @param cores those that {@code --cpus}, the process's affinity and its container's quota allow
  * @param isShared whether other servers probably run on the same cores
@@ -19,7 +19,8 @@ public record Machine(int cores, long heapBytes, long freeDiskBytes, boolean isS
 
   /**
    * Every further lane makes all batches smaller, and gains nothing without a core to run on. Nine
-   * servers on 32 cores carried half as much with four lanes each. See journal/full-machine.md.
+   * servers on 32 cores carried half as much with four lanes each. See
+   * journal/runs/full-machine.md.
    */
   private static final int MAX_LANES_IF_SHARED = 2;
 

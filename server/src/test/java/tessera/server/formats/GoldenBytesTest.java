@@ -57,7 +57,7 @@ final class GoldenBytesTest {
     assertThat(complaints(Files.readAllLines(GOLDEN), NOW)).as("see docs/formats.md").isEmpty();
     // Recording fixes the formats that later builds are compared with. It is off because it would
     // move that baseline in every build. Only release/name turns it on. The gain was not measured.
-    // See journal/format-versions.md.
+    // See journal/decisions/format-versions.md.
     if ("record".equals(System.getProperty("tessera.golden"))) {
       Files.write(GOLDEN, NOW);
     }

@@ -30,7 +30,8 @@ final class LoadOptions {
 
   // This tests deferred delivery: two servers had deferred 9,643 and 4,484 messages with it, and
   // three had deferred none without. It is off because STALL_NOTICE needs watches that last through
-  // a partition. Turn it on in a second run, beside a default one. See journal/promise-checker.md.
+  // a partition. Turn it on in a second run, beside a default one. See
+  // journal/decisions/promise-checker.md.
   @Option(
       names = "--brief-watches",
       description = "Leave each replica unwatched most of the time, so that followers defer edits.")

@@ -40,7 +40,7 @@ public final class Torture implements Callable<Integer> {
 
   // This guarantees some faults on a slow machine: on two contended cores, a run of 35 s got
   // through 3 episodes instead of 7. It is off because the run then has no fixed length. Turn it on
-  // in short, automatic runs. See journal/promise-checker.md.
+  // in short, automatic runs. See journal/decisions/promise-checker.md.
   @Option(
       names = "--episodes",
       description = "Go on until so many episodes of faults were played, however slow the machine.")

@@ -10,7 +10,7 @@ import tessera.torture.record.RecordFolder;
 final class Verdict {
   // This keeps a starved machine from failing a run that gave no wrong answer. It is off because a
   // real stall would then pass too. Turn it on if the machine is shared, or if the faults are not
-  // listed. The gain was not measured. See journal/promise-checker.md.
+  // listed. The gain was not measured. See journal/decisions/promise-checker.md.
   @Option(
       names = "--report-timing",
       description =

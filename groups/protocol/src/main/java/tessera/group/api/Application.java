@@ -37,7 +37,8 @@ public interface Application {
    * <p>That saving is off by default, because only the application knows whether anyone waits.
    * Override this if most replicas have no reader. In a simulated fleet, sending lazily took the
    * datagrams for each edit from 15.2 to 8.6 without watchers, and to 9.5 with them. That includes
-   * lazy acknowledgements, and this method was not measured alone. See journal/thrifty-ordering.md.
+   * lazy acknowledgements, and this method was not measured alone. See
+   * journal/decisions/thrifty-ordering.md.
    */
   default boolean isObserved() {
     return true;
@@ -52,7 +53,7 @@ public interface Application {
    * <p>It is off by default, because an application that forgets that call shows a stale state, and
    * a wrong state is found up to 2 s later. Turn it on for many groups whose states do not stay in
    * the CPU cache. At 75,000 edits/s on nine servers, a deferred message cost 4.7 µs and any other
-   * 9. See journal/deferred-delivery.md.
+   * 9. See journal/decisions/deferred-delivery.md.
    */
   default boolean mayDefer() {
     return false;
@@ -64,7 +65,7 @@ public interface Application {
    *
    * <p>The default of 0 turns that off, because the library cannot size a state. Override it if a
    * state can shrink by a large part of the heap. The gain was not measured, beyond a restart that
-   * no longer runs out of memory. See journal/bug-restart-with-shrunken-boards.md.
+   * no longer runs out of memory. See journal/bugs/restart-with-shrunken-boards.md.
    */
   default long memoryBytes() {
     return 0;
@@ -78,7 +79,7 @@ public interface Application {
    * <p>The default of 0 turns that wait off, because the library cannot size a message's effect.
    * Override this, {@link #memoryForSnapshot} and {@link #hasMemoryFor} if the states could outgrow
    * one member's heap. That member then waits instead of running out of memory. The gain was not
-   * measured. See journal/bug-boards-outgrow-the-heap.md.
+   * measured. See journal/bugs/boards-outgrow-the-heap.md.
    */
   default long memoryForMessage(byte[] message) {
     return 0;

@@ -240,7 +240,9 @@ public final class RequestJsonReader {
     json.skipValue(MAX_DEPTH, new TooDeep(message));
   }
 
-  /** This is not a lambda, because those are slow to create. See journal/collector.md. */
+  /**
+   * This is not a lambda, because those are slow to create. See journal/experiments/collector.md.
+   */
   private record TooDeep(ClientRequest message) implements Runnable {
     @Override
     public void run() {

@@ -110,7 +110,9 @@ final class ServiceWatch implements Consumer<Event> {
         });
   }
 
-  /** This is not a lambda, because those are slow to create. See journal/collector.md. */
+  /**
+   * This is not a lambda, because those are slow to create. See journal/experiments/collector.md.
+   */
   private record Delivery(
       ServiceWatch watch, Event event, ConnectionMemoryBudget.Account account, long charge)
       implements Runnable {

@@ -9,7 +9,7 @@ import tessera.control.fleet.FleetSettings;
 final class SceneOptions {
   // Each scene but calm adds one fault or start, to show its feedback loops. Calm is the default
   // because it is the baseline. Choose another after a change that bears on it. Scenes have no
-  // measured gain; journal/cost-model.md compares them with real machines.
+  // measured gain; journal/experiments/cost-model.md compares them with real machines.
   @Option(
       names = "--scene",
       description = "calm, kill, pause, loss, links, heal, power, surge, moves, join or boards.")
@@ -24,7 +24,7 @@ final class SceneOptions {
   // This and --second-rate give a small fleet the heavy boards of a full one. They are off so that
   // the load keeps its shape at any size. Turn them on to study a hot server. With two boards at
   // 2,000 on one server, the busy boards' p99 was 160 ms until one was moved, and then 45. See
-  // journal/placement-by-load.md.
+  // journal/experiments/placement-by-load.md.
   @Option(
       names = "--busiest-rate",
       description = "Raises the busiest board to this many edits/s. In a full fleet it has 2000.")
@@ -35,7 +35,8 @@ final class SceneOptions {
 
   // This lets busy boards share a server, which the usual order prevents by accident. It is off so
   // that runs compare with the recorded ones. Turn it on to test placement by load. Three seeds in
-  // eight then put two heavy boards on one server of 30. See journal/placement-by-load.md.
+  // eight then put two heavy boards on one server of 30. See
+  // journal/experiments/placement-by-load.md.
   @Option(
       names = "--shuffled",
       description = "Creates the boards in random order, not busiest first.")
@@ -43,13 +44,13 @@ final class SceneOptions {
 
   // This lets a backlog reach the servers, as in the runs on real machines. It is off because a
   // planner's edits are ordered. Turn it on for any scene of overload or recovery. The gain was not
-  // measured. See journal/goodput.md.
+  // measured. See journal/experiments/goodput.md.
   @Option(names = "--pipelined", description = "Planners do not wait for their earlier edits.")
   boolean pipelined;
 
   // This makes a run lighter, by a time that was not measured. It is off because the real load has
   // watchers. Turn it on for fleets that are otherwise too slow to simulate. See
-  // journal/cost-model.md.
+  // journal/experiments/cost-model.md.
   @Option(names = "--no-watchers", description = "Leaves out the workload's watches.")
   boolean noWatchers;
 
@@ -83,7 +84,7 @@ final class SceneOptions {
 
   // This lets a small fleet load its seeds as a large one would: at 4, 200 servers showed a
   // founding that had not ended after 30 s. It is off, at 1, because that is not the real cost.
-  // Raise it to test a cold start. See journal/directory-load.md.
+  // Raise it to test a cold start. See journal/experiments/directory-load.md.
   @Option(
       names = "--seed-cost",
       description =
@@ -112,7 +113,7 @@ final class SceneOptions {
   // This models paths that are slow to open, on which every leaf suspects its keepers at once. It
   // is off because most networks have no such delay. Turn it on to test a cold start: at 3,000,
   // with --seed-cost 4, it showed half of 800 servers unready after 40 s, which is fixed. See
-  // journal/cold-start.md.
+  // journal/decisions/cold-start.md.
   @Option(
       names = "--first-packet-millis",
       description = "In join, the longest delay of the first datagrams between two machines.")
@@ -123,7 +124,7 @@ final class SceneOptions {
 
   // This measures a calm fleet whose boards were made as real ones are. It is off because it
   // lengthens a scene that is about their creation. Turn it on for figures of the whole load. The
-  // gain was not measured. See journal/earlier-measurements.md.
+  // gain was not measured. See journal/runs/earlier-measurements.md.
   @Option(
       names = "--calm-seconds",
       description =
@@ -134,7 +135,7 @@ final class SceneOptions {
   int every = 5;
 
   // This shows which mechanism is behind a backlog. It is off to keep the lines short. Turn it on
-  // to trace one. The gain was not measured. See journal/late-boards.md.
+  // to trace one. The gain was not measured. See journal/experiments/late-boards.md.
   @Option(
       names = "--metrics",
       split = ",",

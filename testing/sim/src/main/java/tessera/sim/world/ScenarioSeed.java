@@ -14,7 +14,7 @@ public final class ScenarioSeed {
    *
    * <p>Other seeds find scenarios that pass only by luck. The property is unset so that a build
    * always runs the same ones. {@code testing/sim/scenarios} sets it; do so yourself to replay a
-   * failure. The gain is no figure: journal/scenarios-on-any-seed.md lists what it found.
+   * failure. The gain is no figure: journal/decisions/scenarios-on-any-seed.md lists what it found.
    */
   public static long replacing(long own) {
     Long chosen = Long.getLong(PROPERTY);

@@ -1,0 +1,28 @@
+# Runs
+
+`journal/index` writes this list.
+
+- [What disk format 11 and the new recovery cost in speed](cost-of-format-11.md)
+- [What the fixes after `4ee577bd` cost](cost-of-format-12.md)
+- [Recovering the directory, checked on real servers](directory-recovery-on-real-servers.md)
+- [The checks of the promises up to `b7cd8d86`](earlier-checks.md)
+- [Measurements of earlier versions](earlier-measurements.md)
+- [Measuring each kind of fault on real processes under load](failures-of-scale.md)
+- [How a server's costs grow with the fleet, up to 3,200 servers](fleet-at-scale.md)
+- [What the changes for the fleet bought on real machines](fleet-on-real-machines.md)
+- [Measuring many phases of one run on a fleet](fleet-runs.md)
+- [Lanes, polling and the collector on a full machine](full-machine.md)
+- [Harborline on separate machines, a second time](full-size-again.md)
+- [Independent reviews of changed tests and protocols](independent-reviews.md)
+- [Independent tests of `8b800b59` and the fixes since](independent-tests-of-8b800b59.md)
+- [Independent tests of `d3d4c27b` and the fixes since](independent-tests-of-d3d4c27b.md)
+- [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md)
+- [Lanes in an interrupted recovery](lanes-in-an-interrupted-recovery.md)
+- [A leftover restart revived a server that had to stay dead](leftover-restart.md)
+- [Accepted losses on real servers](losses-on-real-servers.md)
+- [Five bugs in multi-board edits that a code review found](multi-board-review.md)
+- [Nine servers, before and after one sync, lanes and the archive](nine-servers-measured-again.md)
+- [Recovering on one core: a zone that returns, and a loss of power](one-core-recovery.md)
+- [Three permanent stalls that random seeds found](three-permanent-stalls.md)
+- [Two seeds that blamed the system wrongly](two-false-alarms.md)
+- [A slow machine that rejoins late, and a deaf server](two-unexplained-waits.md)
