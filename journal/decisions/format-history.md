@@ -8,7 +8,7 @@ replayed by its own rule, which `Format6Test` pins. A build that writes format 6
 
 Within format 7, and before any release, the log gained frames for [the pieces of a checkpoint](../experiments/large-checkpoints.md#the-groups-own-checkpoint). A build from before that stops at such a frame.
 
-Disk format 8 and wire 5 came with the fixes that [the journal lists under "Bugs"](../README.md#bugs). Formats 6 and 7 are still read, and their logs are replayed
+Disk format 8 and wire 5 came with the fixes that [the journal lists under "Bugs"](../bugs/README.md). Formats 6 and 7 are still read, and their logs are replayed
 by the rules under which they were written. A build that writes format 7 speaks wire 4. It cannot share a cluster with this one, nor read its disks, so stop all servers to upgrade. These things changed:
 
 - The directory has `ReportRoom`, and a server's entry an optional `isFull`. Placement changes only for a server that has sent one.

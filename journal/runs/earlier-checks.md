@@ -16,7 +16,7 @@ The list of promises named these runs by their letters.
 | X | A third, with replaced servers that return, wipes amid drains, lossy links, full disks, small heaps, wrong clocks, hostile clients, deletions and backups | `f0ccc85c` | No edit was lost and no answer was wrong, in 43,860 confirmed edits. A second run has failed and held syncs, read errors and a rotation of the secret. Missed times are only reported. At `77439475` it found [a flipped bit in cached JSON](../bugs/flipped-bit-in-cached-json.md) and [a flood of history](../bugs/history-readers-crowd-out-edits.md), which are fixed. |
 | L | A fourth, with rounds of true losses and deletions while clients run | `f0ccc85c` | It passed, with 5,470 confirmed edits. Its rounds of mistaken losses, at `f7d1bc8f`, lost confirmed edits, which was then a known issue. One round there did not end within its time, and was not explained. |
 | V | A script that is not part of the project either. It mixes this build with that of `9994a9a3` in a cluster, and gives the older one a newer folder and backup. | `022444a1` | Each side named the version that it could not use. The folder was unchanged, and no edit was lost. |
-| C | The 107 cases that first showed [the bugs](../README.md#bugs), or that guard against too simple a fix. Most run on real servers, and the others are tests of the simulator or the clients. | `f0ccc85c` | One failed: in the case of large snapshots for a slow receiver, the bystander's edits were refused for 70 s. They share the subject of a flood, which had reached its documented limit of remembered outcomes. Another subject is not refused. |
+| C | The 107 cases that first showed [the bugs](../bugs/README.md), or that guard against too simple a fix. Most run on real servers, and the others are tests of the simulator or the clients. | `f0ccc85c` | One failed: in the case of large snapshots for a slow receiver, the bystander's edits were refused for 70 s. They share the subject of a flood, which had reached its documented limit of remembered outcomes. Another subject is not refused. |
 | O | A later outside check of all 130 promises. It repeats R, S, X and L, runs both client libraries and the group library under faults, and stages what those runs cannot show, such as a pause of over ten minutes, the truth of refusals, failed syncs, TLS and the loss of a zone. Its cores were mostly saturated, so it says little about time. | `e0bd66c9`, `f0d96911` | Outside the known issues no edit was lost and no answer was wrong, in over 100,000 confirmed edits. It found [that P70 is broken](../bugs/watch-ahead-of-its-board.md), and showed several known issues. One cut of a full board got 503, which was put down to the load, but not traced. One of its rules demanded the audit record of a request that got no answer and had no effect. That rule failed, and was replaced by one that a second reader checked. |
 | U | The tests that the promise's row names. They were not part of this check, but of a run of `./check`. | `b7cd8d86` | It passed, but for the expected failures. |
 

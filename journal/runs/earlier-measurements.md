@@ -27,7 +27,7 @@ Each cell has all three runs in order, and latencies are in ms. No answer was wr
 
 ## What the bug fixes cost
 
-The [fixes in the journal](../README.md#bugs), up to `e0bd66c9`, against `c04ea8f6`, which has none of them. The two ran alternately, three times each, on one 32-core virtual machine
+The [fixes in the journal](../bugs/README.md), up to `e0bd66c9`, against `c04ea8f6`, which has none of them. The two ran alternately, three times each, on one 32-core virtual machine
 with nine servers at 30,000 edits/s. Nothing was tuned, and no run gave a wrong answer. The figures in the sections below are from before all of them.
 
 ```

@@ -18,7 +18,7 @@ final class DeferredSealTest extends FleetScenario {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void aDeletionBeforeFinalizingLeavesNoKeptCopy(int seed) {
-    fleet = SimulatedFleet.ofRelease(seed, FleetLayout.of(3));
+    fleet = SimulatedFleet.ofOldestFormat(seed, FleetLayout.of(3));
     SimulatedBoard north = fleet.createBoard("north", A, B, C);
     confirm(north, A);
     fleet.runFor(CALM);

@@ -19,6 +19,7 @@ import tessera.directory.DirectoryApp;
 import tessera.fence.Adoptee;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.SimulatedBuilds;
 import tessera.sim.world.World;
 
 /** Tests that a deletion ends only the era that it has sealed. */
@@ -85,7 +86,7 @@ final class DeletionAcrossSidesTest extends TwoDirectoriesScenario {
   @Test
   void aWorkingBoardOutlivesAnotherSidesDeletionBeforeTheUpgradeIsFinalized() {
     var world = new World(1, null);
-    world.builds().startFromRelease();
+    world.builds().startFrom(SimulatedBuilds.OLDEST);
     fleet = SimulatedFleet.unchecked(world, FleetLayout.of(5));
     fleet.expectRivalOrders();
     fleet.foundCluster();

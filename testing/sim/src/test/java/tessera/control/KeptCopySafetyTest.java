@@ -71,7 +71,7 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
   @Test
   void anOldCommandGetsNoCopyWhileTheClusterMayGoBackToItsRelease() {
     var world = new World(1, null);
-    world.builds().startFromRelease();
+    world.builds().startFrom(SimulatedBuilds.OLDEST);
     fleet = SimulatedFleet.unchecked(world, FleetLayout.of(6));
     fleet.expectRivalOrders();
     fleet.foundCluster();

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
+import tessera.base.Build;
 import tessera.base.ServerId;
 import tessera.sim.check.Promises;
 import tessera.sim.check.ReferenceHistory;
 import tessera.sim.world.NetworkConditions;
 import tessera.sim.world.RarePath;
 import tessera.sim.world.ScenarioSeed;
+import tessera.sim.world.SimulatedBuilds;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedNetwork;
 import tessera.sim.world.SimulatedServer;
@@ -78,8 +80,17 @@ public final class SimulatedFleet {
 
   /** Starts a fleet in the latest release's format, which the newer build can be installed on. */
   public static SimulatedFleet ofRelease(long seed, FleetLayout layout) {
+    return ofBuild(SimulatedBuilds.RELEASED, seed, layout);
+  }
+
+  /** Starts a fleet in the oldest format that this build can write. */
+  public static SimulatedFleet ofOldestFormat(long seed, FleetLayout layout) {
+    return ofBuild(SimulatedBuilds.OLDEST, seed, layout);
+  }
+
+  private static SimulatedFleet ofBuild(Build earlier, long seed, FleetLayout layout) {
     World world = worldOf(seed);
-    world.builds().startFromRelease();
+    world.builds().startFrom(earlier);
     return new SimulatedFleet(world, layout);
   }
 

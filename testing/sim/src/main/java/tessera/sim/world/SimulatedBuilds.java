@@ -17,7 +17,10 @@ public final class SimulatedBuilds {
   public static final Build NEXT = new Build("next", THIS.format() + 1);
 
   /** This code, limited to the format of the latest release. */
-  public static final Build RELEASED = new Build("released", Formats.OLDEST_WRITTEN);
+  public static final Build RELEASED = new Build("released", 12);
+
+  /** This code, limited to the oldest format that it can write. */
+  public static final Build OLDEST = new Build("oldest", Formats.OLDEST_WRITTEN);
 
   private Build older = THIS;
   private Build newer = NEXT;
@@ -26,12 +29,12 @@ public final class SimulatedBuilds {
   private long stopped;
 
   /**
-   * Has the servers start as {@link #RELEASED} and be upgraded to {@link #THIS}, so that a run
-   * passes through every gate of the newest format. Call it before the first server is made.
+   * Has the servers start as an earlier build and be upgraded to {@link #THIS}, so that a run
+   * passes through every gate since that build. Call it before the first server is made.
    */
-  public void startFromRelease() {
-    if (RELEASED.format() < THIS.format()) {
-      older = RELEASED;
+  public void startFrom(Build earlier) {
+    if (earlier.format() < THIS.format()) {
+      older = earlier;
       newer = THIS;
     }
   }
