@@ -295,7 +295,9 @@ class CodecsTest {
                 true,
                 SOME,
                 List.of(new Report.Copying("north", SOME)),
-                List.of(new Report.Gap("north", 3, 4))),
+                List.of(new Report.Gap("north", 3, 4)),
+                SOME,
+                List.of(new Report.SlowBoard("north", SOME))),
             new Report.StopCheck(
                 false, 1, List.of(new Report.StopCheck.Board("north", SOME, SOME))),
             Answer.Verdict.WAIT));

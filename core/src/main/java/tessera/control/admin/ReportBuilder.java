@@ -63,6 +63,7 @@ final class ReportBuilder {
                 removed.stream())
             .toList();
     boolean areAllCopiesMade = StopCheck.areAllCopiesMade(directory, findings);
+    var slow = new SlowServers(analysis);
     return new Report.Fleet(
         self,
         Stream.concat(
@@ -114,7 +115,9 @@ final class ReportBuilder {
             .flatMap(replica -> Stream.ofNullable(replica.lostHistory()).flatMap(List::stream))
             .distinct()
             .limit(MAX_CHANGES_SHOWN)
-            .toList());
+            .toList(),
+        slow.servers(),
+        slow.boardsHeldUp(directory).limit(MAX_CHANGES_SHOWN).toList());
   }
 
   private static int replicasOn(

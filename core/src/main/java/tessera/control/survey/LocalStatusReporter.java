@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ public final class LocalStatusReporter {
   private final Supplier<AuditCopies> auditCopies;
   private final Consumer<Runnable> afterSync;
   private final LatencyHistogram latencies;
+  private final BooleanSupplier isSlow;
   private final Counter viewsInstalled;
 
   public LocalStatusReporter(
@@ -56,6 +58,7 @@ public final class LocalStatusReporter {
       Supplier<AuditCopies> auditCopies,
       Consumer<Runnable> afterSync,
       LatencyHistogram latencies,
+      BooleanSupplier isSlow,
       Metrics metrics) {
     this.self = self;
     this.assignments = assignments;
@@ -65,6 +68,7 @@ public final class LocalStatusReporter {
     this.auditCopies = auditCopies;
     this.afterSync = afterSync;
     this.latencies = latencies;
+    this.isSlow = isSlow;
     metrics.gauge(
         "edit_wait_p99_microseconds",
         "Of the edits confirmed here in the last 5 to 10 s.",
@@ -78,11 +82,16 @@ public final class LocalStatusReporter {
         subjects.isEmpty()
             ? troubled()
             : subjects.stream().map(this::examine).flatMap(Optional::stream).toList();
-    int tokens = (int) boards.all().stream().filter(board -> board.group().isSequencer()).count();
+    List<Integer> tokens =
+        boards.all().stream()
+            .map(Board::group)
+            .filter(Group::isSequencer)
+            .map(group -> group.id().number())
+            .toList();
     var vitals =
         new Report.Vitals(
             self,
-            tokens,
+            tokens.size(),
             latencies.editsPerSecond(),
             latencies.p99Micros(),
             viewsInstalled.value(),
@@ -92,7 +101,8 @@ public final class LocalStatusReporter {
             null,
             null,
             mirror.directory().isBeingEmptied(self) && auditCopies.get().arePassedOn(),
-            boards.lacksRoom() ? List.of(self) : null);
+            boards.lacksRoom() ? List.of(self) : null,
+            isSlow.getAsBoolean() ? List.of(new Report.SlowLane(self, tokens)) : null);
     return new Report.Findings(List.of(vitals), replicas);
   }
 

@@ -382,7 +382,8 @@ public final class SurveyAnalysis {
                         deciders,
                         List.of(),
                         deciders.stream().filter(directory::isWrittenOff).toList(),
-                        false));
+                        false,
+                        null));
               }
               List<String> outgrown =
                   replicas.stream()
@@ -451,13 +452,15 @@ public final class SurveyAnalysis {
                         || idle.stream().anyMatch(each -> each.waitingFor().contains(server)))
             .map(ServerId::toString)
             .toList();
+    List<ServerId> silent = stall.roster().stream().filter(id -> !survey.hasAnswered(id)).toList();
     return new Report.Trouble(
         stall.board().name(),
-        "no_majority",
+        Report.Trouble.NO_MAJORITY,
         stall.roster(),
         awaited,
         stall.frozen(),
         List.of(),
-        stall.isEraPending());
+        stall.isEraPending(),
+        silent.size() > stall.roster().size() / 2 ? silent : null);
   }
 }

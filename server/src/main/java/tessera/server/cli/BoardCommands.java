@@ -260,6 +260,12 @@ public final class BoardCommands {
     }
     board.path("silent").forEach(server -> table.add(server, "silent", "-", "-", "-", "-"));
     table.print();
+    List<JsonNode> silent = board.path("silent").valueStream().toList();
+    long unseen = entry.path("roster").valueStream().filter(silent::contains).count();
+    if (unseen > entry.path("roster").size() / 2) {
+      System.out.println(
+          "This is only one side's view: the board may be working on the silent servers.");
+    }
     HalfMoveTable.print(board);
   }
 

@@ -4,8 +4,6 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import tessera.api.Report;
-import tessera.directory.DirectoryApp;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -68,7 +66,7 @@ public final class StatusCommand implements Callable<Integer> {
         TextTable.text(status.path("directory")));
     printServers(status);
     System.out.println();
-    printTroubles(status.path("troubles"));
+    new TroubleReport(status, System.out).print();
     printFormat(status);
     HalfMoveTable.printPointer(status);
     HistoryReport.print(status);
@@ -109,75 +107,6 @@ public final class StatusCommand implements Callable<Integer> {
           "Format %d is active, and %d of %d servers have a build with a later one. Once all do, run"
               + " `tessera upgrade finalize`.%n",
           active, ahead, status.path("servers").size());
-    }
-  }
-
-  private static void printTroubles(JsonNode troubles) {
-    if (troubles.isEmpty()) {
-      System.out.println("Every board has a majority, and none is in doubt.");
-      return;
-    }
-    var table = new TextTable("BOARD", "PROBLEM", "ROSTER", "WAITING FOR");
-    troubles.forEach(it -> table.addFields(it, "board", "problem", "roster", "waitingFor"));
-    table.print();
-    System.out.println(
-        "Bring back what they wait for. Failing that, see `tessera board vouch --help` and"
-            + " `tessera board accept-loss --help`.");
-    if (troubles.findValuesAsString("problem").contains(Report.Replica.SHORT_OF_MEMORY)) {
-      System.out.println(
-          "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");
-    }
-    if (troubles.findValuesAsString("problem").contains(Report.Trouble.NO_ROOM)) {
-      System.out.println(
-          "A server without room has lost nothing. Its log says why it cannot write: free its disk,"
-              + " its quota or its inodes.");
-    }
-    if (troubles.findValuesAsString("board").contains(DirectoryApp.NAME)) {
-      System.out.println(
-          "Accepting a board's loss needs the directory. If that is lost too, name no board.");
-    }
-    troubles.forEach(StatusCommand::printAdvice);
-    troubles
-        .valueStream()
-        .filter(trouble -> trouble.path("problem").asString().equals(Report.Trouble.SUPPLANTED))
-        .flatMap(trouble -> trouble.path("waitingFor").valueStream())
-        .map(JsonNode::asString)
-        .distinct()
-        .forEach(StatusCommand::printRemedyForOldDisk);
-  }
-
-  private static void printRemedyForOldDisk(String server) {
-    System.out.printf(
-        "%1$s runs on a disk from before it was wiped or replaced. If another machine has taken its"
-            + " name, stop this one and bring that one back. Otherwise stop %1$s, empty its data"
-            + " folder and start it again, or vouch for the other servers that have restarted.%n",
-        server);
-  }
-
-  private static void printAdvice(JsonNode trouble) {
-    String board = trouble.path("board").asString();
-    if (trouble.path("eraPending").asBoolean()) {
-      System.out.printf(
-          "The era that `accept-loss` gave board %1$s has not begun. If that lasts, run `tessera"
-              + " board accept-loss %1$s --yes` again, with --lost for any server that is gone.%n",
-          board);
-    } else if (!trouble.path("overruled").isEmpty()) {
-      System.out.printf(
-          "Board %1$s is frozen on %2$s, because it went on without them after a loss. Bring back"
-              + " %3$s, and vouch for any that has restarted. If they are all gone, `tessera board"
-              + " accept-loss %1$s --lost %3$s` goes on from the frozen copies.%n",
-          board, TextTable.text(trouble.path("overruled")), TextTable.text(trouble.path("roster")));
-    } else if (trouble.path("waitingFor").isEmpty()) {
-      System.out.printf(
-          "Board %1$s lacks no server, but has restarted. If it keeps waiting, see `tessera board"
-              + " vouch %1$s --server %2$s`.%n",
-          board, trouble.path("roster").path(0).asString());
-    }
-    for (JsonNode decider : trouble.path("writtenOff")) {
-      System.out.printf(
-          "Board %1$s waits for %2$s, whose loss was accepted. If none of its servers will return,"
-              + " run `tessera board delete %2$s`.%n",
-          board, decider.asString());
     }
   }
 }

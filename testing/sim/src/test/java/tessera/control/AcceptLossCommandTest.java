@@ -151,7 +151,14 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     assertThat(status(A).troubles())
         .containsExactly(
             new Report.Trouble(
-                "north", "no_majority", List.of(D), List.of("D"), List.of(E, F), List.of(), false));
+                "north",
+                "no_majority",
+                List.of(D),
+                List.of("D"),
+                List.of(E, F),
+                List.of(),
+                false,
+                List.of(D)));
     assertTurnedDown(loss("north"), A, NOT_POSSIBLE, "name the servers that are lost");
 
     assertThat(accept("north", D).warning()).contains("Only frozen copies are left of north");

@@ -51,7 +51,8 @@ class MirrorTest extends FleetScenario {
     assertThat(status.troubles())
         .containsExactly(
             new Report.Trouble(
-                ".directory", "no_majority", List.of(A, B, C), List.of("A", "B", "C")));
+                    ".directory", "no_majority", List.of(A, B, C), List.of("A", "B", "C"))
+                .unlessItWorksOn(List.of(A, B, C)));
   }
 
   @Test

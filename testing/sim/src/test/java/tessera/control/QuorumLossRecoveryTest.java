@@ -350,7 +350,8 @@ class QuorumLossRecoveryTest extends FleetScenario {
 
     assertThat(status(A).troubles())
         .containsExactly(
-            new Report.Trouble("east", "no_majority", List.of(D, E, F), List.of("D", "E", "F")),
+            new Report.Trouble("east", "no_majority", List.of(D, E, F), List.of("D", "E", "F"))
+                .unlessItWorksOn(List.of(D, E, F)),
             new Report.Trouble("west", "in_doubt", List.of(A, B, C), List.of("east")));
   }
 
