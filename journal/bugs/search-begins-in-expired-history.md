@@ -12,9 +12,9 @@ Both clients search from the last `seq` that they have seen, which was 0, and ga
 
 ## Fix
 
-They go on from `oldestSeq`. An edit that is found there is confirmed. Its absence counts only if the oldest kept edit's time is five minutes before its `at`. A TypeScript client with a store also reads a board that it has never seen before it edits it, so that its search has a `seq` to start from.
+They go on from `oldestSeq`. An edit that is found there is confirmed. Its absence counts only if the history reaches back to the last `seq` that the client had seen. A TypeScript client with a store also reads a board that it has never seen before it edits it, so that its search has a `seq` to start from.
 
-At first one second was enough, if the edit was too young for the retention to have dropped it. A clock that was 20 s ahead then doubled an edit, which is worse than `unknown`, so that rule is gone from both clients.
+Two rules tried to infer more from times, and both could double an edit, which is worse than `unknown`. The first trusted the oldest kept edit if it was one second older than `at`, and failed under a clock that was 20 s ahead. The second asked for five minutes, and failed under one that was ten minutes ahead.
 
 ## Cost
 
@@ -22,11 +22,11 @@ One read of each such board. More edits end `unknown` after a history was cut fo
 
 ## Test
 
-`long-runs.test.ts`, `EditQueueTest.historyThatIsGoneLeavesNoDoubtIfItIsOlderThanTheExpiredEdit` and `EditQueueTest.anExpiredEditIsNotCalledFailedIfOnlyAFastClockPutsItAfterTheHistoryThatIsGone`.
+`long-runs.test.ts`, `EditQueueTest.historyThatIsGoneLeavesADoubtHoweverOldItsTimesAre` and `EditQueueTest.anExpiredEditIsNotCalledFailedIfOnlyAFastClockPutsItAfterTheHistoryThatIsGone`.
 
 ## What is left
 
-A client without a store does not read first, since a feed would load every board that it writes. If no edit from before is kept, its lost edit still ends `unknown`. `EditQueueTest` has a test that is expected to fail. The servers would have to tell a board's `seq` without its state. The rule of five minutes still rests on clocks.
+A client without a store does not read first, since a feed would load every board that it writes. If the board has discarded any history, its lost edit still ends `unknown`. `EditQueueTest` has a test that is expected to fail. The servers would have to tell a board's `seq` without its state.
 
 ## The script that first showed it
 

@@ -33,3 +33,18 @@ test("a move that a working board keeps aborting is given up", async () => {
 test("an edit of an open board waits for as long as a move holds it", async () => {
   expect(await outcomeAfter("held", ["a"], false)).toMatchObject({ status: "confirmed" });
 });
+
+test("a move waits for as long as its first board is in doubt", async () => {
+  const world = new World();
+  for (const board of ["a", "z"]) world.cluster.create(board, json, {});
+  const ines = await world.connect("ines");
+  ines.open("a", json);
+  await world.run(50);
+  world.cluster.fate = () => (world.now < 60_000 ? "refused" : "served");
+  world.cluster.tamper = (it) => (it.status === "refused" ? { ...it, reason: "in_doubt" } : it);
+
+  const move = ines.edit({ board: "a", ops: [] }, { board: "z", ops: [] });
+  await world.run(70_000);
+
+  expect(move.state.status).toBe("confirmed");
+});

@@ -9,6 +9,8 @@ const MIN_GAP_MILLIS = 500;
 const MAX_GAP_MILLIS = 16_000;
 /** How long other servers may take to accept a token that cannot be renewed, once one has not. */
 const SECOND_OPINION_MILLIS = 5_000;
+/** How long a request that was turned down waits for a new token. A sign-in may take far longer. */
+const REPLACEMENT_MILLIS = 2_000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
 /** Holds the current token, and renews it before it expires or when a server rejects it. */
@@ -21,6 +23,7 @@ export class Credentials {
 
   readonly #environment: Environment;
   readonly #source: TokenSource;
+  readonly #awaitingRenewal = new Set<() => void>();
   #timer: { readonly due: number; readonly cancel: () => void } | undefined;
   #askedAt = Number.NEGATIVE_INFINITY;
   #gapMillis = MIN_GAP_MILLIS;
@@ -83,9 +86,30 @@ export class Credentials {
     this.#renewWithin(0);
   }
 
+  /**
+   * Asks for a new token in place of one that an HTTP request could not use, and tells whether one
+   * has come soon. Only a hello decides whether there is a `problem`, since only a hello ends it.
+   */
+  async replace(token: string): Promise<boolean> {
+    if (token === this.token && !this.isFixed() && !this.#closed) {
+      this.#renewWithin(0);
+      await new Promise<void>((resolve) => {
+        const wake = () => {
+          cancel();
+          this.#awaitingRenewal.delete(wake);
+          resolve();
+        };
+        const cancel = this.#environment.after(REPLACEMENT_MILLIS, wake);
+        this.#awaitingRenewal.add(wake);
+      });
+    }
+    return token !== this.token;
+  }
+
   close(): void {
     this.#closed = true;
     this.#timer?.cancel();
+    for (const wake of this.#awaitingRenewal) wake();
   }
 
   #renewWithin(millis: number): void {
@@ -117,6 +141,7 @@ export class Credentials {
     this.#askedAt = this.#environment.now();
     if (this.token === before) this.#renewWithin(0);
     else this.onChange();
+    for (const wake of this.#awaitingRenewal) wake();
   }
 
   #setProblem(problem: string | undefined): void {

@@ -10,6 +10,8 @@ export interface Environment {
   fetch(url: string, init: RequestInit): Promise<Response>;
   /** Monotonic time in milliseconds, from an arbitrary origin. */
   now(): number;
+  /** This machine's wall clock. It is used only to notice a sleep, in which `now` stands still. */
+  wallMillis?(): number;
   /** Starts a timer, and returns a function that cancels it. */
   after(millis: number, action: () => void): () => void;
   /** Runs the action when the screen is next drawn, or about as soon. */

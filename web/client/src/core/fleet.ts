@@ -29,6 +29,8 @@ const MAX_HINTED_LINKS = 16;
 const MAX_MILLIS_PER_BYTE = 1;
 const FETCH_ATTEMPTS = 3;
 const FETCH_TIMEOUT_MILLIS = 10_000;
+/** This machine has slept, or its clock was set, if its two clocks have drifted so far apart. */
+const SLEEP_MILLIS = 10_000;
 
 export const CLOSED: Denial = {
   status: "refused",
@@ -85,6 +87,7 @@ export class Fleet implements LinkOwner, Home {
   #reconnects: Backoff;
   #nextDialAt = Number.NEGATIVE_INFINITY;
   #serverMinusLocalMillis: number | undefined;
+  #wallMinusLocalMillis = 0;
   #discoveredAt = Number.NEGATIVE_INFINITY;
   #isPresenting = false;
 
@@ -109,10 +112,17 @@ export class Fleet implements LinkOwner, Home {
     void this.#presentToken();
   }
 
-  /** Unix milliseconds by the servers' clock, once any server has answered. */
+  /** Unix milliseconds by the servers' clock, if any server has answered since this machine slept. */
   time(): number | undefined {
     const offset = this.#serverMinusLocalMillis;
-    return offset === undefined ? undefined : Math.floor(this.environment.now() + offset);
+    const hasSlept = Math.abs(this.#wallOffset() - this.#wallMinusLocalMillis) > SLEEP_MILLIS;
+    if (offset === undefined || hasSlept) return undefined;
+    return Math.floor(this.environment.now() + offset);
+  }
+
+  #wallOffset(): number {
+    const { environment } = this;
+    return environment.wallMillis ? environment.wallMillis() - environment.now() : 0;
   }
 
   awaitsToken(): boolean {
@@ -244,7 +254,16 @@ export class Fleet implements LinkOwner, Home {
     link.retire(why.reason, why.message);
   }
 
+  /** A request whose token is turned down has had no effect, so it is repeated with a new one. */
   async fetch(path: string, init: RequestInit = {}): Promise<Response> {
+    const { token } = this.#credentials;
+    const response = await this.#fetchFromAny(path, init);
+    if (response.status !== 401 || !(await this.#credentials.replace(token))) return response;
+    void response.body?.cancel();
+    return this.#fetchFromAny(path, init);
+  }
+
+  async #fetchFromAny(path: string, init: RequestInit): Promise<Response> {
     const untried = this.#known();
     for (let attempt = 1; ; attempt++) {
       const target = this.#best(untried);
@@ -308,6 +327,7 @@ export class Fleet implements LinkOwner, Home {
 
   onTime(serverMillis: number): void {
     this.#serverMinusLocalMillis = serverMillis - this.environment.now();
+    this.#wallMinusLocalMillis = this.#wallOffset();
   }
 
   onHealth(link: Link): void {

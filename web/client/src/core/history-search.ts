@@ -5,16 +5,14 @@ import { type Name, withEarlier } from "./store.ts";
 import type { Names } from "./submission.ts";
 import { type Denial, ended, isRetryable, type Snapshot } from "./wire.ts";
 
-/** An edit's `time` is less than this before its `at`, which may be a minute ahead of one clock. */
-const CLOCK_SLACK_MILLIS = 300_000;
-
 /**
  * Looks up the outcome of an edit that is too old to resend. Returns undefined if no server can
  * tell now.
  *
  * No copy of such an edit can still be applied, so the history is conclusive. A partitioned
  * replica may serve an incomplete history, so a default read first establishes how far the search
- * must go. Edits that are no longer kept leave it in doubt, unless they are older than this one.
+ * must go. Edits that are no longer kept leave it in doubt, since no clock proves that they are
+ * older than this one.
  */
 export async function searchHistory(
   fleet: Fleet,
@@ -58,8 +56,7 @@ export async function searchHistory(
       const last = page.events.at(-1);
       // Only a current replica gives an empty page, so nothing follows the jump yet.
       if (last === undefined) return ended("unknown", why);
-      const { seq, time = Number.POSITIVE_INFINITY } = page.events[0] ?? last;
-      hasJumped ||= seq !== searched + 1 && time >= first.at - CLOCK_SLACK_MILLIS;
+      hasJumped ||= page.events[0]?.seq !== searched + 1;
       found = page.events.find((event) => event.subject === names.subject && isTry(event));
       const open = found ?? page.events.find((it) => it.client === name.client && names.find(it));
       isOvertaken = open !== found;

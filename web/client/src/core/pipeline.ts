@@ -107,8 +107,9 @@ export class Pipeline implements Successors {
       const next = this.#sent[this.#underWay] ?? this.#waiting.values().next().value;
       if (next === undefined || this.#bytes + next.bytes > MAX_EARLY_BYTES) return;
       const previous = (this.#sent[this.#underWay - 1] ?? this.first).name;
-      const now = this.#fleet.time() ?? 0;
+      const now = this.#fleet.time();
       const mayFollow =
+        now !== undefined &&
         next.stage !== "withdrawn" &&
         previous?.client === (next.name?.client ?? this.#names.client) &&
         now - previous.at < MAX_AGE_MILLIS &&

@@ -11,8 +11,8 @@ import { type Answer, type Denial, ended, isRetryable, type Ok, type Verdict } f
 
 /** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
-/** An edit stays `held` for as long as the board that decides the move in its way is down. */
-const OUTAGES = ["unreachable", "no_majority", "held"];
+/** An edit is `held`, and a board `in_doubt`, for as long as another move's decider is down. */
+const OUTAGES = ["unreachable", "no_majority", "held", "in_doubt"];
 
 export interface Names {
   /** Whose names they are. Another subject may use the same ones. */
@@ -138,7 +138,7 @@ export async function submit(
       if (edit.stage !== "leading") break;
       const objection = displaced(edit);
       if (objection) return objection;
-      name = names.rename(edit, at);
+      name = names.rename(edit, fleet.time() ?? at);
     }
     const failure = await edit.naming;
     if (failure || edit.isDecided()) return failure;
@@ -208,9 +208,9 @@ export async function submit(
       await retries.pause();
     } else if (answer.reason === "expired" || expiry === "expired") {
       const outcome = await search(name, answer);
-      if (outcome?.status === "failed" && edit.isKept) {
-        // The edit expired in an outage, or while no client was running. Its old name can never be
-        // applied.
+      if (outcome?.status === "failed" && (edit.isKept || hasPatience(answer))) {
+        // The edit expired in an outage, while no client was running, or because its time was taken
+        // before a sleep. Its old name can never be applied.
         deadline = environment.now() + fleet.settings.patienceMs;
         name = undefined;
       } else if (outcome !== undefined) {

@@ -10,6 +10,7 @@ export const environment: Environment = {
   dial,
   fetch: (url, init) => fetch(url, init),
   now: () => performance.now(),
+  wallMillis: () => Date.now(),
   after(millis, action) {
     const timer = setTimeout(action, millis);
     return () => clearTimeout(timer);

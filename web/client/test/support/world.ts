@@ -6,6 +6,9 @@ import { ModelCluster, SERVERS, urlOf } from "./model-cluster.ts";
 /** A simulated clock, seeded randomness and a model cluster, in which the real client core runs. */
 export class World {
   now = 0;
+  /** For how long the clients' machine has slept, with its monotonic clock standing still. */
+  sleptMillis = 0;
+  fetch: Environment["fetch"] = () => Promise.reject(new Error("the model has no HTTP"));
   readonly cluster: ModelCluster;
   readonly #timers: { due: number; action: () => void }[] = [];
   #state: number;
@@ -64,8 +67,9 @@ export class World {
   connect(subject: string, options: Partial<Options> = {}): Promise<Session> {
     const environment: Environment = {
       dial: (url: string, listener: SocketListener): Socket => this.cluster.accept(url, listener),
-      fetch: () => Promise.reject(new Error("the model has no HTTP")),
+      fetch: (url, init) => this.fetch(url, init),
       now: () => this.now,
+      wallMillis: () => this.now + this.sleptMillis,
       after: this.after,
       nextFrame: (action) => this.after(16, action),
       random: this.random,

@@ -51,9 +51,6 @@ final class EditSubmission extends RetryingRequest {
 
   private long atMillis;
 
-  /** The first {@code at} of any number under which the edit may be applied. */
-  private long firstAtMillis;
-
   private boolean isRestamped;
   private boolean wasUnanswered;
 
@@ -157,9 +154,22 @@ final class EditSubmission extends RetryingRequest {
 
   @Override
   void sendOn(ServerLink link) {
+    if (n == 0 && link.isTimeStale()) {
+      // With a time from before a sleep, the edit would have expired at its first attempt.
+      link.refreshTime(isFresh -> onTimeAfterSleep(link, isFresh));
+      return;
+    }
     super.sendOn(link);
     if (mayBeFollowed()) {
       edits.pipelineOf(board).onFirstSent(link);
+    }
+  }
+
+  private void onTimeAfterSleep(ServerLink link, boolean isFresh) {
+    if (isFresh) {
+      send();
+    } else {
+      onAnswer(link, ServerMessage.local("refused", ServerLink.UNREACHABLE, "no time was told"));
     }
   }
 
@@ -223,7 +233,6 @@ final class EditSubmission extends RetryingRequest {
       n = edits.numbering.next(boards());
       atMillis = serverMillis;
       if (earlierTries.isEmpty()) {
-        firstAtMillis = serverMillis;
         for (int i = 0; i < seqsBefore.length; i++) {
           seqsBefore[i] = edits.seen.markOf(boards().get(i)).seq();
         }
@@ -346,7 +355,7 @@ final class EditSubmission extends RetryingRequest {
     if (answer.isBeforeLoss && (mayBeApplied || hasPatience())) {
       restamp(link, answer);
     } else if (mayBeApplied && answer.reason.equals("expired")) {
-      searchHistory(link);
+      searchHistory(link, answer);
     } else if (hasPatience()
         && (answer.reason.equals("expired") || answer.reason.equals("malformed"))) {
       // The server's clock may have been adjusted since the link last read it.
@@ -376,8 +385,9 @@ final class EditSubmission extends RetryingRequest {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
-  private void searchHistory(ServerLink link) {
-    var search = new HistorySearch(edits, link.subject(), allNumbers(), firstAtMillis);
+  private void searchHistory(ServerLink link, ServerMessage expiry) {
+    var search = new HistorySearch(edits, link.subject(), allNumbers());
+    link.refreshTime(unused -> {});
     Pipeline pipeline = orderedBoards.size() == 1 ? edits.pipelineOf(board) : null;
     if (pipeline != null) {
       seqsBefore[0] = Math.max(seqsBefore[0], pipeline.clearSeq);
@@ -389,8 +399,24 @@ final class EditSubmission extends RetryingRequest {
               if (pipeline != null) {
                 pipeline.clearSeq = Math.max(pipeline.clearSeq, search.clearSeq());
               }
-              finish(outcome);
+              boolean isOvertaken = pipeline != null && search.isPastOpenEdit();
+              boolean isMisdated = link.serverMillis() - atMillis > MAX_AHEAD_MILLIS;
+              if (outcome instanceof Outcome.Failed
+                  && isMisdated
+                  && hasPatience()
+                  && !isOvertaken) {
+                retryExpired(expiry);
+              } else {
+                finish(outcome);
+              }
             });
+  }
+
+  /** The edit is young, but had an old time. No attempt so far was applied, or ever will be. */
+  private void retryExpired(ServerMessage expiry) {
+    wasUnanswered = false;
+    earlyDoubts = 0;
+    retryAsNewEdit(expiry);
   }
 
   /** If the clock is not to blame, every server would say the same, and later edits are waiting. */

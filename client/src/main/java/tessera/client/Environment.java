@@ -10,6 +10,14 @@ import java.util.random.RandomGenerator;
 interface Environment {
   long nanos();
 
+  /**
+   * How far this machine's wall clock is ahead of {@link #nanos}. That changes in a sleep, in which
+   * only the wall clock runs on.
+   */
+  default long wallOffsetMillis() {
+    return 0;
+  }
+
   void schedule(long delayMillis, Runnable task);
 
   RandomGenerator random();

@@ -13,22 +13,16 @@ import java.util.function.Consumer;
  * <p>An expired edit can no longer be applied, so the history is conclusive. However, the end of a
  * page need not be the end of the history, because a partitioned replica serves only what it has. A
  * default read therefore first establishes how far the search must go. Like the edit itself, the
- * search never times out. Edits that are no longer kept leave it in doubt, unless they are older
- * than this one.
+ * search never times out. Edits that are no longer kept leave it in doubt, since no clock proves
+ * that they are older than this one.
  */
 final class HistorySearch {
   private static final int PAGE_EVENTS = 1_000;
-
-  /**
-   * An edit's time is less than this before its {@code at}, which may be a minute ahead of a clock.
-   */
-  private static final long CLOCK_SLACK_MILLIS = 300_000;
 
   private final EditQueue edits;
   private final Queries queries;
   private final String subject;
   private final List<Long> numbers;
-  private final long atMillis;
   private final Map<String, Long> seqs = new LinkedHashMap<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
@@ -42,12 +36,11 @@ final class HistorySearch {
   private long clearSeq;
   private boolean isPastOpenEdit;
 
-  HistorySearch(EditQueue edits, String subject, List<Long> numbers, long atMillis) {
+  HistorySearch(EditQueue edits, String subject, List<Long> numbers) {
     this.edits = edits;
     this.queries = edits.queries.untilClosed();
     this.subject = subject;
     this.numbers = numbers;
-    this.atMillis = atMillis;
   }
 
   /** Looks on each board in turn, after the seq given for it. */
@@ -62,6 +55,11 @@ final class HistorySearch {
    */
   long clearSeq() {
     return clearSeq;
+  }
+
+  /** Whether the search has met another open edit of the session, which may have followed this. */
+  boolean isPastOpenEdit() {
+    return isPastOpenEdit;
   }
 
   private void searchNextBoard(List<String> boards, long[] seqsBefore) {
@@ -107,7 +105,7 @@ final class HistorySearch {
             outcome.complete(new Outcome.Unknown("it expired, and history ends too soon to tell"));
             return;
           }
-          isPastGap |= page.get(0).seq() != afterSeq + 1 && !isOlder(page.get(0));
+          isPastGap |= page.get(0).seq() != afterSeq + 1;
           for (Event.Applied edit : page) {
             // Another subject may use the same client and number.
             boolean isOwn = edit.client().equals(edits.client) && edit.subject().equals(subject);
@@ -142,10 +140,6 @@ final class HistorySearch {
                 kept.oldestSeq() - 1 > afterSeq
                     ? queries.history(board, kept.oldestSeq() - 1, PAGE_EVENTS)
                     : CompletableFuture.failedFuture(failure));
-  }
-
-  private boolean isOlder(Event.Applied other) {
-    return other.time() != 0 && other.time() < atMillis - CLOCK_SLACK_MILLIS;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Its failure becomes the outcome.

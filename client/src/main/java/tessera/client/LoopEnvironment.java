@@ -64,6 +64,11 @@ final class LoopEnvironment implements Environment, Session.Owner {
   }
 
   @Override
+  public long wallOffsetMillis() {
+    return System.currentTimeMillis() - NANOSECONDS.toMillis(nanos());
+  }
+
+  @Override
   public long nanos() {
     return System.nanoTime();
   }

@@ -379,6 +379,36 @@ final class EditQueueTest {
   }
 
   @Test
+  void theFirstEditsAfterASleepWaitForTheServersTime() {
+    var unused = session.edit(EAST);
+    world.next().confirm("east", 1);
+    world.sleep(400_000);
+    world.server("s1").paused = true;
+
+    unused = session.edit(EAST);
+
+    ScriptedEnvironment.Request sent = world.next();
+    assertThat(sent.server()).isEqualTo("s2");
+    assertThat(sent.number("at"))
+        .isEqualTo(ScriptedEnvironment.SERVER_EPOCH_MILLIS + world.millis + 400_000);
+  }
+
+  @Test
+  void aYoungEditThatHasExpiredUnansweredGetsANewNumberOnceTheHistoryLacksIt() {
+    var unused = session.edit(EAST);
+    world.next().confirm("east", 5);
+    world.clockErrorMillis = 400_000;
+    var outcome = session.edit(EAST);
+    world.next().fail("unknown", "no_outcome");
+    world.next().fail("invalid", "expired");
+
+    world.next().answer("'board':'east','seq':5");
+    world.next().confirm("east", 6);
+
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(3, Map.of("east", 6L)));
+  }
+
+  @Test
   void anEditThatIsMalformedForAnotherReasonFails() {
     var outcome = session.edit(EAST);
 
@@ -439,7 +469,7 @@ final class EditQueueTest {
   }
 
   @Test
-  void historyThatIsGoneLeavesNoDoubtIfItIsOlderThanTheExpiredEdit() {
+  void historyThatIsGoneLeavesADoubtHoweverOldItsTimesAre() {
     var outcome = expireAnEditSentAfterSeqFive();
 
     world.next().fail("invalid", "gone");
@@ -447,7 +477,7 @@ final class EditQueueTest {
     long before = ScriptedEnvironment.SERVER_EPOCH_MILLIS - 310_000;
     world.next().answer("'events':[{'seq':7,'client':'x','n':1,'time':" + before + "}]");
 
-    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Failed.class);
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Unknown.class);
   }
 
   @Test
@@ -605,9 +635,6 @@ final class EditQueueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the search trusts the edit's time to within five minutes",
-      withExceptions = AssertionError.class)
   void anExpiredEditIsNotCalledFailedIfItsClockWasTenMinutesFast() {
     world.clockErrorMillis = 600_000;
     var outcome = expireAnEditSentAfterSeqFive();

@@ -153,6 +153,7 @@ final class ScriptedEnvironment implements Environment {
           Comparator.comparingLong(Timer::atMillis).thenComparingLong(Timer::order));
   private final RandomGenerator random = new SplittableRandom(1);
   long clockErrorMillis;
+  private long sleptMillis;
   int surveys;
 
   /** How often the supplier of tokens will throw. */
@@ -247,6 +248,17 @@ final class ScriptedEnvironment implements Environment {
       timer.task().run();
     }
     millis = until;
+  }
+
+  /** Lets time pass in which this machine's monotonic clock stands still. */
+  void sleep(long forMillis) {
+    sleptMillis += forMillis;
+    clockErrorMillis += forMillis;
+  }
+
+  @Override
+  public long wallOffsetMillis() {
+    return sleptMillis;
   }
 
   @Override
