@@ -31,6 +31,6 @@ Two further replays for each such part, once. Apps that keep the contract pay no
 A tester's app granted one hold at a time, and took its lock before it threw. Real servers lost its board again. The search makes all its tries on one state, where the first hold that it finds stays taken, and a throw can spoil the rest.
 If the search fails, `Replay` now moves the hold back one step at a time, each on a new state. That costs a replay for each step (`aHoldThatThrowsInAnEarlierStateDoesNotSpoilTheSearch`).
 
-## What is left
+## What was left
 
-A hold whose effect depends on the state at its grant breaks the contract. It is granted again at its commit, gives another hash, and so loses the state. Mending that needs the first option above, which has not been tried.
+A hold whose effect depends on the state at its grant still lost the state. Format 13 therefore takes the first option above, and [records every call](../decisions/exact-replay.md). The search is now `SearchingReplay`, and serves older logs.

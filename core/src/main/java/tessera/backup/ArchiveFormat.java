@@ -1,6 +1,7 @@
 package tessera.backup;
 
 import java.util.function.IntFunction;
+import tessera.base.Formats;
 import tessera.guard.GuardedApp;
 
 /**
@@ -21,13 +22,16 @@ public final class ArchiveFormat {
   private ArchiveFormat() {}
 
   public static int of(BackupManifest manifest, IntFunction<byte[]> records) {
-    if (!manifest.missing().isEmpty()) {
-      return INCOMPLETE;
+    return manifest.boards().stream()
+        .map(board -> ArchiveRecords.copyIn(records.apply(board.records().get(0))))
+        .mapToInt(copy -> ofState(copy.stateJson()))
+        .reduce(manifest.missing().isEmpty() ? PLAIN : INCOMPLETE, Math::max);
+  }
+
+  private static int ofState(byte[] saved) {
+    if (GuardedApp.isExactReplayLog(saved)) {
+      return Formats.EXACT_REPLAY;
     }
-    boolean hasReplayLog =
-        manifest.boards().stream()
-            .map(board -> ArchiveRecords.copyIn(records.apply(board.records().get(0))))
-            .anyMatch(copy -> GuardedApp.isReplayLog(copy.stateJson()));
-    return hasReplayLog ? WITH_REPLAY_LOGS : PLAIN;
+    return GuardedApp.isReplayLog(saved) ? WITH_REPLAY_LOGS : PLAIN;
   }
 }

@@ -6,6 +6,7 @@ import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.State;
 import tessera.base.Decoder;
+import tessera.base.Formats;
 
 /**
  * Wraps one version of a user's app. The version is part of the app's name, and a board records
@@ -52,7 +53,7 @@ public final class GuardedApp implements App {
   public State create(byte[] initJson) {
     ReplayLog replayLog = onInput(() -> ReplayLog.of(app.create(initJson)));
     try {
-      return new GuardedState(app, replayLog, replayLog.rebuild(app));
+      return GuardedState.withoutHolds(app, replayLog);
     } catch (Throwable thrown) {
       throw new AppFailure(thrown);
     }
@@ -74,10 +75,15 @@ public final class GuardedApp implements App {
     return ReplayLog.isInBackup(saved);
   }
 
+  /** Returns whether it is a log that no build before {@link Formats#EXACT_REPLAY} can read. */
+  public static boolean isExactReplayLog(byte[] saved) {
+    return ReplayLog.isExactInBackup(saved);
+  }
+
   /** Restores a state from the output of {@link GuardedState#toBackup} or {@link State#toJson}. */
   public State fromBackup(byte[] saved) {
     ReplayLog replayLog = onInput(() -> ReplayLog.fromBackup(saved, app));
-    return new GuardedState(app, replayLog, onInput(() -> replayLog.rebuild(app)));
+    return onInput(() -> GuardedState.withoutHolds(app, replayLog));
   }
 
   @Override

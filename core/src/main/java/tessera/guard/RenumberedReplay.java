@@ -23,14 +23,14 @@ import java.util.regex.Pattern;
 public record RenumberedReplay(long keptSeq, long lastSeq, long shift) {
   private static final Pattern NUMBER = Pattern.compile("(?<![0-9])[1-9][0-9]{0,17}(?![0-9])");
 
-  List<ReplayLog.Step> renumber(List<ReplayLog.Step> steps, List<byte[]> heldParts) {
+  List<Step> renumber(List<Step> steps, List<byte[]> heldParts) {
     var mentioned = new HashSet<Long>();
     heldParts.forEach(part -> addSeqsIn(part, mentioned));
     var renumbered = new ArrayList<>(steps);
     for (int i = steps.size() - 1; i >= 0 && changes(steps.get(i).seq()); i--) {
-      ReplayLog.Step step = steps.get(i);
+      Step step = steps.get(i);
       if (!mentioned.contains(step.seq())) {
-        renumbered.set(i, new ReplayLog.Step(step.opsJson(), step.seq() + shift, step.wasHeld()));
+        renumbered.set(i, Step.of(step.kind(), step.opsJson(), step.seq() + shift));
       }
       addSeqsIn(step.opsJson(), mentioned);
     }

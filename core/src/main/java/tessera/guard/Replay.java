@@ -1,140 +1,119 @@
 package tessera.guard;
 
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+import static tessera.guard.AppResultValidator.require;
+
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tessera.app.App;
 import tessera.app.Hold;
+import tessera.app.Rejection;
+import tessera.app.SelfCheckingState;
 import tessera.app.State;
+import tessera.app.StateHash;
 import tessera.app.VersionedState;
-import tessera.guard.ReplayLog.Step;
 
 /**
- * Builds a state from the base and the steps of a {@link ReplayLog}.
- *
- * <p>The log has a held part at its commit, and does not say when the hold was granted. An app
- * normally grants it again there. If it does not, the hold is taken before the latest earlier step
- * at which the app grants it. There is such a step, since a deterministic app has granted it once.
+ * A state on which recorded calls have been made again, in their order. Each is followed by one
+ * call of {@code hash}, as it was the first time. A deterministic app cannot tell this state from
+ * the original, whatever it keeps outside its JSON.
  */
 final class Replay {
-  /** The app has not granted the hold of a step. */
-  private static final class NotGranted extends Exception {
-    private static final long serialVersionUID = 1;
+  private final State state;
+  private final List<@Nullable Hold> holds = new ArrayList<>();
+  private StateHash hash;
 
-    final int step;
-
-    NotGranted(int step) {
-      super(null, null, false, false);
-      this.step = step;
-    }
+  private Replay(State state) {
+    this.state = state;
+    this.hash = requireNonNull(state.hash());
   }
 
-  private final byte[] baseJson;
-  private final List<Step> steps;
-
-  /** For each step whose hold is taken early, the step before which that happens. */
-  private final Map<Integer, Integer> heldFrom = new TreeMap<>();
-
-  private boolean hasSearched;
-
-  /** The caller may add to the steps between two builds. */
-  Replay(byte[] baseJson, List<Step> steps) {
-    this.baseJson = baseJson;
-    this.steps = steps;
-  }
-
-  /** Throws whatever the app throws. */
-  State build(App app) {
-    try {
-      return build(app, step -> holdEarlier(app, step));
-    } catch (Throwable thrown) {
-      if (!hasSearched) {
-        throw thrown;
-      }
-      // A try may have spoilt the state for the later ones, so each now gets its own.
-      heldFrom.clear();
-      return build(app, this::holdOneStepEarlier);
-    }
-  }
-
-  private State build(App app, IntConsumer moveHold) {
+  /**
+   * Throws whatever the app throws, except when it is asked for a hold again. That may have spoilt
+   * the state, so the replay begins anew without that call.
+   */
+  static Replay of(Supplier<State> base, List<Step> steps) {
+    var omitted = new BitSet();
     while (true) {
-      try {
-        return run(app, steps.size(), (state, next) -> {});
-      } catch (NotGranted refusal) {
-        hasSearched = true;
-        moveHold.accept(refusal.step);
+      Replay replay = attempt(base.get(), steps, omitted);
+      if (replay != null) {
+        return replay;
       }
     }
   }
 
-  private void holdOneStepEarlier(int step) {
-    int refusedAt = heldFrom.getOrDefault(step, step);
-    AppResultValidator.require(refusedAt > 0, "what was held once is held again");
-    heldFrom.put(step, refusedAt - 1);
-  }
-
-  private void holdEarlier(App app, int step) {
-    int refusedAt = heldFrom.getOrDefault(step, step);
-    try {
-      run(
-          app,
-          refusedAt,
-          (trial, next) -> {
-            Hold hold = tryToHold(trial, step);
-            if (hold != null) {
-              heldFrom.put(step, next);
-              hold.release();
-            }
-          });
-    } catch (Throwable thrown) {
-      // A try that threw may have spoilt the trial's state. The next run tests what was found.
-    }
-    AppResultValidator.require(
-        heldFrom.getOrDefault(step, step) < refusedAt, "what was held once is held again");
-  }
-
-  private State run(App app, int stepCount, ObjIntConsumer<State> beforeStep) throws NotGranted {
-    State state = app.restore(baseJson);
-    Map<Integer, Hold> early = new HashMap<>();
-    for (int next = 0; next < stepCount; next++) {
-      beforeStep.accept(state, next);
-      for (Map.Entry<Integer, Integer> held : heldFrom.entrySet()) {
-        if (held.getValue() == next) {
-          early.put(held.getKey(), hold(state, held.getKey()));
-        }
-      }
-      Step step = steps.get(next);
-      if (step.wasHeld()) {
-        Hold hold = early.remove(next);
-        (hold != null ? hold : hold(state, next)).apply(step.seq());
-      } else {
-        AppResultValidator.require(
-            state.apply(step.opsJson(), step.seq()).isEmpty(), "what applied once applies again");
+  private static @Nullable Replay attempt(State base, List<Step> steps, BitSet omitted) {
+    var replay = new Replay(base);
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      if (step.kind() != Step.Kind.HOLD_AGAIN) {
+        replay.call(step);
+      } else if (omitted.get(i)) {
+        replay.holds.add(null);
+      } else if (!replay.triesToHoldAgain(step)) {
+        omitted.set(i);
+        return null;
       }
     }
+    return replay;
+  }
+
+  State state() {
     return state;
   }
 
-  private Hold hold(State state, int step) throws NotGranted {
-    Hold hold = tryToHold(state, step);
-    if (hold == null) {
-      throw new NotGranted(step);
-    }
-    return hold;
+  StateHash hash() {
+    return hash;
   }
 
-  private @Nullable Hold tryToHold(State state, int step) {
+  /** Returns the open hold at this place, oldest first, or null if the app has not granted it. */
+  @Nullable Hold hold(int place) {
+    return holds.get(place);
+  }
+
+  private boolean triesToHoldAgain(Step step) {
+    StateHash before = hash;
     try {
-      return VersionedState.holdAgain(state, steps.get(step).opsJson()) instanceof Hold hold
-          ? hold
-          : null;
+      call(step);
+      return hash.equals(before);
     } catch (Throwable thrown) {
-      return null;
+      return false;
     }
+  }
+
+  private void call(Step step) {
+    require(endsAsBefore(step), "a call that is replayed ends as it did");
+    hash = requireNonNull(state.hash());
+  }
+
+  private boolean endsAsBefore(Step step) {
+    byte[] ops = step.opsJson();
+    Hold ended = step.kind().endsHold() ? holds.remove(step.hold()) : null;
+    return switch (step.kind()) {
+      case EDIT -> state.apply(ops, step.seq()).isEmpty();
+      case REJECTED_EDIT -> state.apply(ops, step.seq()).isPresent();
+      case HOLD -> state.hold(ops) instanceof Hold hold && holds.add(hold);
+      case REJECTED_HOLD -> state.hold(ops) instanceof Rejection;
+      case HOLD_AGAIN ->
+          holds.add(VersionedState.holdAgain(state, ops) instanceof Hold hold ? hold : null);
+      case COMMIT -> {
+        requireNonNull(ended).apply(step.seq());
+        yield true;
+      }
+      case RELEASE -> {
+        if (ended != null) {
+          ended.release();
+        }
+        yield true;
+      }
+      case DROP -> true;
+      case TO_JSON -> state.toJson() != null;
+      case SELF_CHECK -> {
+        var unused = state instanceof SelfCheckingState own && own.matchesItsHash();
+        yield true;
+      }
+    };
   }
 }

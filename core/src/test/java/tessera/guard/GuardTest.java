@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.EditId;
@@ -31,10 +32,21 @@ import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class GuardTest {
   private final FaultyApp saboteur = new FaultyApp();
   private final GuardedApp app = new GuardedApp(saboteur, "1");
   private final GuardedState state = (GuardedState) app.create(json("first"));
+
+  GuardTest(boolean isExact) {
+    if (isExact) {
+      state.recordEveryCall();
+      state.applyUnlessItGrows(json("first"), 0);
+      saboteur.writes = 0;
+      saboteur.restores = 0;
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"apply", "hash", "null", "reject"})
@@ -60,7 +72,8 @@ class GuardTest {
   void aHoldThatFailsBeforeItsCommitLeavesNoMarkAndHoldsNothing() {
     assertFailsWithoutAMark(() -> hold("hold"));
 
-    assertFailsWithoutAMark(hold("release")::release);
+    assertFailsWithoutAMark(() -> hold("release").release());
+    assertThatThrownBy(hold("release")::release).isInstanceOf(AppFailure.class);
 
     assertThat(wordIn(state.toJson())).isEqualTo("first");
     assertThat(state.apply(json("alone"), 1)).isEmpty();

@@ -6,16 +6,24 @@ import static tessera.guard.FaultyApp.json;
 import static tessera.guard.FaultyApp.wordIn;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.app.Hold;
 
 /** An app grants a hold, and edits then lead to a state in which it would not grant it again. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class HoldGrantedOnceTest {
   private final GuardedApp app = new GuardedApp(new FaultyApp(), "1");
   private final GuardedState state = (GuardedState) app.create(json("first"));
   private long seq;
+
+  HoldGrantedOnceTest(boolean isExact) {
+    if (isExact) {
+      state.recordEveryCall();
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {FaultyApp.HOLDS_THROW, FaultyApp.HOLDS_ARE_REJECTED})
@@ -56,10 +64,8 @@ class HoldGrantedOnceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the replay log does not say when a hold was granted",
-      withExceptions = AssertionError.class)
   void aPartWhoseEffectDependsOnTheStateAtItsGrantIsReplayed() {
+    state.recordEveryCall();
     holdAndThen(FaultyApp.AS_AT_THE_GRANT, "later").apply(++seq);
     var before = state.hash();
 

@@ -67,6 +67,9 @@ public final class Formats {
   /** A board's time can be set back. */
   public static final int TIME_CORRECTIONS = 12;
 
+  /** The replay log of a user's app has every call, and not only the applied edits. */
+  public static final int EXACT_REPLAY = 13;
+
   /** A new board of a user's app finds its jar's resources by their URLs too. */
   public static final int JAR_RESOURCES = 12;
 
