@@ -34,20 +34,15 @@ final class TroubleReport {
   }
 
   private void printTroubles() {
-    var table = new TextTable("BOARD", "PROBLEM", "ROSTER", "WAITING FOR");
-    for (JsonNode trouble : troubles) {
-      table.add(
-          trouble.path("board"),
-          trouble.path("problem").asString() + (isOneSided(trouble) ? " on this side" : ""),
-          trouble.path("roster"),
-          trouble.path("waitingFor"));
-    }
+    var table = new TextTable("BOARD", "PROBLEM", "ROSTER", "WAITING FOR", "MAY WORK ON");
+    troubles.forEach(
+        it -> table.addFields(it, "board", "problem", "roster", "waitingFor", "mayWorkOn"));
     out.print(table);
     String silent = serversIn(troubles.stream(), "mayWorkOn").collect(Collectors.joining(","));
     if (!silent.isEmpty()) {
       out.printf(
-          "This is only the view from %s. The boards marked \"on this side\" may be working on %s,"
-              + " which did not answer. Ask those servers too, and accept no loss unless they are off.%n",
+          "This is only the view from the side of %s. Boards may be working on %s, which did not"
+              + " answer. Ask those servers too, and accept no loss unless they are off.%n",
           status.path("gatheredBy").asString(), silent);
     }
     out.println(
@@ -93,10 +88,6 @@ final class TroubleReport {
 
   private Stream<JsonNode> having(String problem) {
     return troubles.stream().filter(it -> it.path("problem").asString().equals(problem));
-  }
-
-  private static boolean isOneSided(JsonNode trouble) {
-    return !trouble.path("mayWorkOn").isEmpty();
   }
 
   private static Stream<String> serversIn(Stream<JsonNode> some, String field) {
