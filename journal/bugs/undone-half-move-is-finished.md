@@ -22,4 +22,4 @@ Once a half is listed, it and the board's later lost edits are for the operator 
 
 ## What is left
 
-The board does not learn of an undoing by somebody who never saw the list, or if it failed to answer just then, or if the upgrade was not yet finalized. `RedoneEditsTest.aHalfMoveThatIsUndoneUnlistedStaysUndone` is expected to fail.
+The board did not learn of an undoing by somebody who never saw the list, so [the redoing was removed](../decisions/nothing-is-redone.md).

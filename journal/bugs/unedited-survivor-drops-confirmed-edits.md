@@ -1,5 +1,7 @@
 # An unedited survivor took confirmed edits off its board
 
+This fix [was removed](../decisions/nothing-is-redone.md) after `7e778559`.
+
 ## How it showed
 
 It was a known issue, and the price of [deleting the contests](../decisions/issued-eras.md). `accept-loss` named servers that were only cut off. They went on confirming edits, and nobody edited the survivor. After the heal those edits were only in kept copies.

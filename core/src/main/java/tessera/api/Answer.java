@@ -5,8 +5,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Rejection;
 import tessera.app.StateHash;
-import tessera.base.Decoder;
-import tessera.base.Encoder;
 import tessera.base.ServerId;
 
 /** The result of a {@link Request}. */
@@ -28,7 +26,6 @@ public sealed interface Answer
         Answer.Listing,
         Answer.Batch,
         Answer.Lacking,
-        Answer.RedoPoint,
         Report {
   /** Returns this answer as the API shows it. */
   default Answer forClients() {
@@ -182,46 +179,6 @@ public sealed interface Answer
 
   /** The answer to a barrier: no edit beyond {@code seq} was confirmed before the request. */
   record Reached(long seq) implements Answer {}
-
-  /**
-   * How far an unedited board has redone the edits of its former era. It answers a {@link Redo}.
-   *
-   * @param eraSeq the {@code seq} at which the present era began
-   * @param reachedSeq the last of the former era's edits that the board has
-   * @param hash what a copy must have there, or null if all have the same
-   * @param move the move that the board is ready to redo next, if any
-   */
-  record RedoPoint(
-      long eraSeq, long reachedSeq, @Nullable StateHash hash, RedoPoint.@Nullable Move move)
-      implements Answer {
-    /** A move, with this board's part. */
-    public record Move(EditId id, Request.Part part) {}
-
-    static RedoPoint read(Decoder in) {
-      return new RedoPoint(
-          in.number(),
-          in.number(),
-          in.flag() ? EventCodec.readHash(in) : null,
-          in.flag() ? new Move(EditId.read(in), RequestCodec.readPart(in)) : null);
-    }
-
-    void write(Encoder out) {
-      out.number(eraSeq).number(reachedSeq).flag(hash != null);
-      if (hash != null) {
-        EventCodec.writeHash(hash, out);
-      }
-      out.flag(move != null);
-      if (move != null) {
-        move.id().write(out);
-        RequestCodec.writePart(move.part(), out);
-      }
-    }
-
-    @Override
-    public Answer forClients() {
-      return notForClients();
-    }
-  }
 
   /** Consecutive edits from a board's history. */
   record Edits(List<Event.Edit> events) implements Answer {}

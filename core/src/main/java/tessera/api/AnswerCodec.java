@@ -31,6 +31,7 @@ public final class AnswerCodec {
     BATCH,
     LACKING,
     EDITS,
+    /** Only format 12 has it, in answer to a request that this build never makes. */
     REDO_POINT,
     EXPIRED_HISTORY
   }
@@ -64,8 +65,6 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Lacking lacking) {
       out.choice(lacking.isExpired() ? Kind.EXPIRED_HISTORY : Kind.LACKING);
       out.number(lacking.lastOrdinal()).flag(lacking.isGone());
-    } else if (answer instanceof Answer.RedoPoint point) {
-      point.write(out.choice(Kind.REDO_POINT));
     } else if (answer instanceof Answer.Created created) {
       out.choice(Kind.CREATED).flag(created.fresh());
     } else if (answer instanceof Answer.Cut cut) {
@@ -140,7 +139,7 @@ public final class AnswerCodec {
       case UNTIMED_EDITS -> new Answer.Edits(in.list(EventCodec::readUntimedEdit));
       case EXPIRED_HISTORY -> new Answer.Lacking(in.number(), in.flag(), true);
       case LACKING -> new Answer.Lacking(in.number(), in.flag());
-      case REDO_POINT -> Answer.RedoPoint.read(in);
+      case REDO_POINT -> throw new MalformedException("an answer to a redo");
       case CREATED -> new Answer.Created(in.flag());
       case WATCHING -> new Answer.Watching();
       case CUT -> new Answer.Cut(in.list(EventCodec::readSnapshot));

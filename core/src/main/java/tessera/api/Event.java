@@ -76,10 +76,6 @@ public sealed interface Event {
       return new EditId(subject, client, n);
     }
 
-    public Edit withOps(byte[] other) {
-      return new Edit(board, seq, hash, view, subject, client, n, other, with, timeMillis);
-    }
-
     public Edit at(long otherSeq) {
       return at(board, otherSeq);
     }

@@ -17,8 +17,8 @@ public sealed interface Request
         Request.FoundCluster,
         Request.Referral,
         Request.Batch,
+        Request.Redo,
         Command,
-        Redo,
         MultiBoardStep,
         BackupRequest {
   /**
@@ -205,4 +205,10 @@ public sealed interface Request
       return request instanceof Command.Inquiry || request instanceof BackupRequest.ListBoards;
     }
   }
+
+  /**
+   * A server of format 12 offers a board the edits of a kept copy. The offer is not read, and is
+   * answered as invalid, which ends it.
+   */
+  record Redo() implements Request {}
 }

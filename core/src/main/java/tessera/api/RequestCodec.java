@@ -75,8 +75,8 @@ public final class RequestCodec {
       out.choice(Kind.BATCH).list(batch.requests(), RequestCodec::write);
     } else if (request instanceof MultiBoardStep step) {
       step.write(out.choice(Kind.STEP));
-    } else if (request instanceof Redo redo) {
-      redo.write(out.choice(Kind.REDO));
+    } else if (request instanceof Request.Redo) {
+      out.choice(Kind.REDO);
     } else if (request instanceof BackupRequest backup) {
       backup.write(out.choice(Kind.ARCHIVAL));
     } else {
@@ -113,7 +113,10 @@ public final class RequestCodec {
           new Request.FoundCluster(in.choice(Request.FoundCluster.Step.values()), in.int31());
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
       case ARCHIVAL -> BackupRequest.read(in);
-      case REDO -> Redo.read(in);
+      case REDO -> {
+        in.rest();
+        yield new Request.Redo();
+      }
       case STEP -> MultiBoardStep.read(in);
       case COMMAND -> FleetJson.readCommand(in.bytes());
       case REFERRAL -> readReferral(in);
@@ -134,11 +137,11 @@ public final class RequestCodec {
         /* isStampedHere= */ false);
   }
 
-  static void writePart(Request.Part part, Encoder out) {
+  private static void writePart(Request.Part part, Encoder out) {
     out.string(part.board()).bytes(part.opsJson()).fixed64(part.fingerprint());
   }
 
-  static Request.Part readPart(Decoder in) {
+  private static Request.Part readPart(Decoder in) {
     return new Request.Part(in.string(), in.bytes(), in.fixed64());
   }
 

@@ -2,7 +2,6 @@ package tessera.board;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,7 +22,6 @@ import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.EditPart;
 import tessera.board.machine.SeqJumps;
 import tessera.group.SetAsideReader;
-import tessera.group.api.Roster;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.api.View;
 import tessera.guard.GuardedState;
@@ -49,19 +47,14 @@ public final class Salvage {
   /** A checkpoint is copied as it is gathered and decoded, and then becomes a state. */
   private static final int HEAP_PER_CHECKPOINT_BYTE = 5;
 
-  /** The board's {@code seq} after the message at a position. */
-  private record Progress(long position, long seq) {}
-
   private final AppRegistry apps;
   private final SetAsideReader reader;
   private final BoardContent.Observer observer;
-  private final ArrayDeque<Progress> unproven = new ArrayDeque<>();
   private SeqJumps jumps = new SeqJumps();
   private @Nullable BoardStateMachine machine;
   private @Nullable RestoreUpload upload;
   private long view;
-  private Roster roster = View.NONE.roster();
-  private long safeSeq;
+  private int era;
   private long firstSeq;
   private boolean mayHaveEarlierEdits;
 
@@ -103,24 +96,7 @@ public final class Salvage {
 
   /** Returns the era of the last view so far. */
   public int era() {
-    return roster.era();
-  }
-
-  /** Returns the roster of the last view so far. */
-  public Roster roster() {
-    return roster;
-  }
-
-  /** Returns the {@code seq} up to which the copy itself shows that a majority had its edits. */
-  public long safeSeq() {
-    advanceSafeSeq();
-    return Math.max(firstSeq, safeSeq);
-  }
-
-  private void advanceSafeSeq() {
-    while (!unproven.isEmpty() && unproven.getFirst().position() <= reader.safePosition()) {
-      safeSeq = unproven.removeFirst().seq();
-    }
+    return era;
   }
 
   /** Returns the board's {@code seq} before the first edit that is replayed. */
@@ -194,14 +170,12 @@ public final class Salvage {
       } else {
         machine.deliver(message, position);
       }
-      unproven.add(new Progress(position, machine.content().seq()));
-      advanceSafeSeq();
     }
   }
 
   private void onView(View installed) {
     view = installed.number();
-    roster = installed.roster();
+    era = installed.roster().era();
     if (machine != null) {
       machine.onView(installed, jumps);
     }

@@ -14,7 +14,6 @@ import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.KeptCopyName;
-import tessera.api.Redo;
 import tessera.api.Request;
 import tessera.api.Siblings;
 import tessera.api.Standing;
@@ -132,7 +131,6 @@ public final class Fence implements DirectoryMirror.Listener {
         || request instanceof Request.CreateBoard
         || request instanceof Request.Retention
         || request instanceof BackupRequest
-        || request instanceof Redo
         || request instanceof Command.Resize;
   }
 

@@ -7,7 +7,6 @@ import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.board.machine.SeqJumps;
-import tessera.group.api.Roster;
 
 /**
  * What a replay of a whole copy has found.
@@ -16,8 +15,7 @@ import tessera.group.api.Roster;
  * @param app is empty then too
  * @param checkpointSeq the {@code seq} at which the copy's log begins
  * @param renumbering gives an edit's final {@code seq}, from the one at which it was applied
- * @param safeSeq the later edits may not have reached a majority
- * @param roster that of the copy's last view
+ * @param era that of the copy's last view
  * @param isInDoubt whether the copy is damaged, or holds part of a multi-board edit
  * @param logBytes how much of its log was read
  * @param isReadWhole whether that is all that this server was given
@@ -30,8 +28,7 @@ record CopySummary(
     long checkpointSeq,
     LongUnaryOperator renumbering,
     SeqJumps jumps,
-    long safeSeq,
-    Roster roster,
+    int era,
     boolean isInDoubt,
     long logBytes,
     boolean isReadWhole,
@@ -49,10 +46,6 @@ record CopySummary(
     }
   }
 
-  int era() {
-    return roster.era();
-  }
-
   boolean hasCheckpointedEditsAfter(long after) {
     return after < checkpointSeq
         && jumps.ordinalOf(jumps.lastSeqUpTo(after)) < jumps.ordinalOf(checkpointSeq);
@@ -66,8 +59,7 @@ record CopySummary(
         checkpointSeq,
         renumbering,
         jumps,
-        safeSeq,
-        roster,
+        era,
         isInDoubt,
         logBytes,
         isReadWhole,

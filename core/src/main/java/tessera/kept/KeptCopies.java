@@ -62,7 +62,6 @@ public final class KeptCopies {
   private final SetAsideCopies setAside;
   private final FrozenLogs frozen;
   private final RedundancyCheck redundancy;
-  private final RedoOffers offers;
   private final CoveredCopies covered;
   private final CopyHistories histories;
   private final Consumer<Runnable> afterSync;
@@ -101,14 +100,6 @@ public final class KeptCopies {
     this.setAside = setAside;
     this.frozen = frozen;
     this.redundancy = redundancy;
-    this.offers =
-        new RedoOffers(
-            self,
-            redundancy.resolver(),
-            redundancy.router(),
-            deadlines,
-            frozen.log()::format,
-            new DeliveredSeqs(frozen.boards()));
     this.covered = new CoveredCopies(setAside, redundancy, clock);
     List<SetAsideCopy> expiring = setAside.followExpiring(this::onDropped);
     expiring.forEach(this::noteRelease);
@@ -371,9 +362,6 @@ public final class KeptCopies {
       kept.summary = summary.withoutEdits();
       onChanged();
       HistoryCoverage.Source own = (request, answer) -> serve(name, request, answer);
-      if (!kept.copy.isDuplicate()) { // An offer makes this server a witness of the edits.
-        offers.begin(kept.copy.group(), summary, own, () -> kept.equals(find(name)));
-      }
       if (!kept.copy.isInPlace()) {
         redundancy.begin(
             summary,

@@ -1,14 +1,11 @@
 package tessera.node;
 
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.HalfMove;
-import tessera.api.Redo;
 import tessera.api.Report;
-import tessera.base.Formats;
 import tessera.control.admin.CommandHandler;
 import tessera.control.recovery.HalfMoveAudit;
 import tessera.directory.DirectoryMirror;
@@ -68,35 +65,8 @@ final class BoardDescriber {
             endNanos,
             (halves, unchecked) -> {
               audits--;
-              leaveToOperator(
-                  halves,
-                  endNanos + (deadlineNanos - endNanos) / 2,
-                  () -> answer.accept(report.with(halves, unchecked)));
+              answer.accept(report.with(halves, unchecked));
             })
         .begin();
-  }
-
-  /**
-   * Undoing a half move does not edit the boards that lack it, so they are told not to redo it. The
-   * list is shown even if one of them does not answer.
-   */
-  private void leaveToOperator(List<HalfMove> halves, long deadlineNanos, Runnable then) {
-    var untold = new TreeSet<String>();
-    halves.forEach(half -> untold.addAll(half.missingFrom()));
-    if (untold.isEmpty() || mirror.directory().format() < Formats.REDONE_EDITS) {
-      then.run();
-      return;
-    }
-    for (String board : List.copyOf(untold)) {
-      resolver.submit(
-          board,
-          new Redo.LeaveHalves(board),
-          deadlineNanos,
-          unused -> {
-            if (untold.remove(board) && untold.isEmpty()) {
-              then.run();
-            }
-          });
-    }
   }
 }

@@ -6,7 +6,6 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
-import tessera.api.Redo;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -132,8 +131,6 @@ final class LocalReplicaHandler {
       board.history(history, answer);
     } else if (request instanceof Request.Retention retention) {
       board.retention(retention, answer);
-    } else if (request instanceof Redo redo) {
-      board.redo(redo, answer);
     } else if (request instanceof Request.Barrier) {
       barrier(board, answer);
     } else if (request instanceof BackupRequest archival) {
@@ -206,8 +203,6 @@ final class LocalReplicaHandler {
       return history.board().equals(name);
     } else if (request instanceof Request.Retention retention) {
       return retention.board().equals(name);
-    } else if (request instanceof Redo redo) {
-      return redo.board().equals(name);
     } else if (request instanceof Request.Barrier barrier) {
       return barrier.board().equals(name);
     }

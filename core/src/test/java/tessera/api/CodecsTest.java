@@ -109,11 +109,7 @@ class CodecsTest {
             new Request.HistoryCopy(2, new Request.History("north", 4, 100)),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
-            new Redo.Query("north"),
-            new Redo.LeaveHalves("north"),
-            new Redo.Half("north", ID),
-            new Redo.Offer("north", 9, List.of(EDIT), 4, new Redo.Witness(SERVERS.get(0), 3, 2)),
-            new Redo.Move("north", ID, List.of(new Request.Part("north", JSON))),
+            new Request.Redo(),
             new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, 7),
             new BackupRequest.ListBoards("north"),
             new BackupRequest.ListBoards("north", false, true),
@@ -219,9 +215,6 @@ class CodecsTest {
             new Answer.Lacking(40, true),
             new Answer.Created(true),
             new Answer.Watching(),
-            new Answer.RedoPoint(9, 4, EDIT.hash(), null),
-            new Answer.RedoPoint(
-                9, 4, null, new Answer.RedoPoint.Move(ID, new Request.Part("north", JSON))),
             new Answer.Marked(
                 7,
                 HASH,

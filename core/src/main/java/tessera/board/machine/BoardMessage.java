@@ -459,8 +459,9 @@ public sealed interface BoardMessage {
   }
 
   /**
-   * Edits that an accepted loss has taken off the board. The message has no effect unless the board
-   * still has this {@code seq}, and its {@link DedupTable} this tick.
+   * Edits that an accepted loss has taken off the board. Only servers of format 12 log this. The
+   * message has no effect unless the board still has this {@code seq}, and its {@link DedupTable}
+   * this tick.
    *
    * @param growthBytes the most heap that the edits can add
    * @param edits their versions are translated
@@ -504,7 +505,7 @@ public sealed interface BoardMessage {
     }
   }
 
-  /** The {@linkplain ForkPoint#markOf marks} of the last edits in a server's kept copy. */
+  /** Digests of the last edits in a server's kept copy. They have no effect. */
   record Testimony(ServerId server, List<Long> marks) {
     static Testimony read(Decoder in) {
       return new Testimony(ServerId.read(in), in.list(Decoder::fixed64));

@@ -64,7 +64,6 @@ public final class DedupTable {
 
   // These are not replicated.
   private int forgotten;
-  private long denials;
   private long bytes;
   private ObjLongConsumer<String> observer = (subject, grownBytes) -> {};
 
@@ -172,13 +171,7 @@ public final class DedupTable {
       forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
       forgottenEdits.compact(timestamps);
     }
-    denials++;
     return expired();
-  }
-
-  /** Counts the edits that this table has rejected or called expired, since it was loaded. */
-  long denials() {
-    return denials;
   }
 
   static Answer expired() {
@@ -429,7 +422,6 @@ public final class DedupTable {
             || (atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS
                 && clients.hasManyUnpacked());
     client.add(n, outcome, atMillis, tick);
-    denials += outcome.other() instanceof Answer.Rejected ? 1 : 0;
     if (isFormat6()) {
       client.keepUntil(n, ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
     }

@@ -7,7 +7,8 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 
 /**
- * The lost move that a board is to redo next, and the two ways in which its commit is special.
+ * The lost move that a server of format 12 has announced it will redo next, and the two ways in
+ * which its commit is special. This build redoes nothing, but must replay such logs.
  *
  * <p>It must not follow a newer edit, whose effect it could undo. And an attempt that is held or
  * aborted must not become its outcome, since it cannot be tried again under another name. Such an
@@ -16,7 +17,7 @@ import tessera.base.Encoder;
  *
  * <p>This is replicated state: it changes only in the group's order.
  */
-public final class RedoneMove {
+final class RedoneMove {
   static final Answer CLOSED =
       new Answer.Refused(
           Answer.Refused.Reason.CATCHING_UP, "the board is redoing this edit after a loss", 100);
@@ -28,13 +29,6 @@ public final class RedoneMove {
 
   RedoneMove(BoardContent content) {
     this.content = content;
-  }
-
-  /**
-   * Returns the {@code at} for the servers' attempts. They share their holds if they agree on it.
-   */
-  public long atMillis() {
-    return atMillis;
   }
 
   void await(EditId move, long presentMillis) {

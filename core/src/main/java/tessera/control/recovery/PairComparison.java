@@ -1,7 +1,5 @@
 package tessera.control.recovery;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -99,11 +97,6 @@ public final class PairComparison {
   /** Returns the shares that the other board of the pair will never have. */
   Stream<Share> halves() {
     return surplus.all().filter(share -> !underWay.contains(share.id()));
-  }
-
-  /** Returns the edits of which the partner has its share, and the board does not. */
-  public Set<EditId> onlyOnPartner() {
-    return halves().filter(share -> share.board().equals(partner)).map(Share::id).collect(toSet());
   }
 
   /** Whether both boards have this edit or neither has, given that it was decided beforehand. */

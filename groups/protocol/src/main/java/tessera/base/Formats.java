@@ -115,9 +115,6 @@ public final class Formats {
   /** A feed's subscriber can pause it, and its source says that it is behind or delayed. */
   public static final int FEED_PROGRESS = 12;
 
-  /** An unedited board redoes the edits of its kept copies. */
-  public static final int REDONE_EDITS = 12;
-
   /** A board can skip the numbers of an era that an adoption has set aside. */
   public static final int SKIPPED_SEQS = 12;
 

@@ -31,7 +31,6 @@ public final class SetAsideReader {
   private Encoder unfinished = new Encoder();
 
   private boolean hasPassedAnything;
-  private long safePosition;
 
   /** Creates a reader that is {@linkplain #accept given} the copy's pieces, on any thread. */
   public SetAsideReader(
@@ -86,11 +85,6 @@ public final class SetAsideReader {
   /** Returns the size of the part of the checkpoint that has been gathered, and not yet passed. */
   public int gatheredBytes() {
     return unfinished.size();
-  }
-
-  /** Returns the position up to which the records so far show their messages to be safe. */
-  public long safePosition() {
-    return safePosition;
   }
 
   private boolean readUndivided(Log log) {
@@ -190,6 +184,6 @@ public final class SetAsideReader {
       messages.accept(entry.multicast().payload(), entry.position());
       hasPassedAnything = true;
     }
-    safePosition = Math.max(safePosition, read.position() - in.number());
+    in.number(); // The distance to the last safe position.
   }
 }

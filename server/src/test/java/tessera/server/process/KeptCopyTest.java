@@ -53,21 +53,6 @@ class KeptCopyTest {
     }
   }
 
-  @Test
-  void aBoardThatNobodyHasEditedRedoesTheLostEdit() throws Exception {
-    try (var started = new ProcessCluster(dir, 6)) {
-      cluster = started;
-      cluster.found();
-      admin = cluster.server("s1").http;
-      acceptLossOfAnEdit();
-
-      cluster.server("s5").start();
-      cluster.server("s6").start();
-
-      Await.until("the edit is back", () -> admin.get("/v1/boards/north").text().contains("B2"));
-    }
-  }
-
   private void acceptLossOfAnEdit() throws Exception {
     run("board create north --servers s4,s5,s6");
     assertThat(edit("s4", 1).code()).isEqualTo(200);

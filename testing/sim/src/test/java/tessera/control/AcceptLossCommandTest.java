@@ -212,7 +212,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
     assertThat(add("late", F)).isInstanceOf(Answer.Refused.class);
     fleet.network().heal();
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   /** The board has moved off D, so E and F have no reason to ask any of its servers. */
@@ -239,7 +239,7 @@ class AcceptLossCommandTest extends TwoSidesScenario {
         .allMatch(id -> north.on(id).replica().group().isFrozen());
     fleet.network().heal();
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   /** D lacks the last edit. It dies before its disk has anything of the era. */

@@ -123,7 +123,7 @@ class FreezingTest extends NorthScenario {
     assertThat(fleet.server(F).metric("datagrams_sent_total") - before).isLessThan(1_000);
     fleet.network().heal();
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
@@ -159,7 +159,7 @@ class FreezingTest extends NorthScenario {
     fleet.resume(D, E);
     fleet.runFor(AGES);
 
-    assertThat(stateVia(F)).contains("before", "working");
+    assertThat(stateVia(F)).contains("before").doesNotContain("working");
     assertConfirmedEditsAreKept(F);
   }
 
@@ -174,7 +174,7 @@ class FreezingTest extends NorthScenario {
     assertThat(List.of(D, E, G)).allMatch(id -> groupOn(id).isFrozen());
     fleet.network().heal();
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
@@ -207,7 +207,7 @@ class FreezingTest extends NorthScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
@@ -240,8 +240,7 @@ class FreezingTest extends NorthScenario {
     order(new Command.Vouch(F, "north", true), F);
     fleet.runFor(AGES);
 
-    assertNorthGoesOnWith(
-        isEdited ? new String[] {"before", "chosen"} : new String[] {"before", "working"});
+    assertNorthGoesOnWith(isEdited ? new String[] {"before", "chosen"} : new String[] {"before"});
   }
 
   /** The survivor has no other server to grow to, so it must be given the frozen ones. */
@@ -262,7 +261,7 @@ class FreezingTest extends NorthScenario {
     assertThat(stateVia(D)).contains("before").doesNotContain("working");
     fleet.network().heal();
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   private Request.Edit editOf(String... boards) {

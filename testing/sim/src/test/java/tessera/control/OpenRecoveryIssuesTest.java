@@ -43,21 +43,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  void anUneditedSurvivorTakesNoConfirmedEditOffItsBoard() {
-    beginWithNorth();
-    fleet.network().partition(List.of(D, E));
-    fleet.runFor(NOTICED);
-    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
-    confirm("majority", D);
-
-    fleet.network().heal();
-    fleet.runFor(AGES);
-
-    String state = stateVia(A);
-    Violation.require(state.contains("majority"), "a confirmed edit stays", "%s", state);
-  }
-
-  @Test
   @ExpectedToFail(
       value = "a directory cannot wait for servers that nobody has named",
       withExceptions = Violation.class)

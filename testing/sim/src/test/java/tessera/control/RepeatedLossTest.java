@@ -36,7 +36,7 @@ import tessera.sim.world.SimulatedFolder;
 
 /**
  * Tests boards that have had more than one accepted loss, mostly mistaken. The era that was issued
- * last goes on, and every other confirmed edit is redone on it or stays readable in a kept copy.
+ * last goes on, and every other confirmed edit stays readable in a kept copy.
  */
 class RepeatedLossTest extends TwoSidesScenario {
   private static final GroupId NORTH = new GroupId(1);
@@ -79,9 +79,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     heal();
 
     assertNorthGoesOnWith(
-        isEditedBetween
-            ? new String[] {"before", "working", "between"}
-            : new String[] {"before", "working"});
+        isEditedBetween ? new String[] {"before", "between"} : new String[] {"before"});
   }
 
   @Test
@@ -132,7 +130,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.runFor(Duration.ofSeconds(pauseSeconds));
     heal();
 
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
@@ -145,7 +143,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     restartGAndHApartAndLetThemMeetTheOthers();
     heal();
 
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
@@ -230,7 +228,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.runFor(AGES);
     heal();
 
-    assertNorthGoesOnWith("before", "missed");
+    assertNorthGoesOnWith("before");
   }
 
   /** E alone has logged an edit, and applies it in the place that F's last edit has. */
@@ -262,7 +260,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertNorthGoesOnWith("before", "missed");
+    assertNorthGoesOnWith("before");
   }
 
   @ParameterizedTest
@@ -287,7 +285,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.restart(sequencer);
     heal();
 
-    assertNorthGoesOnWith("before", "missed");
+    assertNorthGoesOnWith("before");
     assertThat(north.replicas()).allMatch(replica -> replica.group().roster().era() == era);
   }
 
@@ -300,8 +298,8 @@ class RepeatedLossTest extends TwoSidesScenario {
     fleet.network().heal();
     fleet.runFor(NOTICED.multipliedBy(3));
 
-    assertNorthGoesOnWith("before", "missed");
-    assertThat(stateOf("east", D)).contains("missed").doesNotContain("chosen");
+    assertNorthGoesOnWith("before");
+    assertThat(stateOf("east", D)).doesNotContain("missed", "chosen");
   }
 
   @ParameterizedTest
@@ -317,7 +315,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertOnlyTheFirstErasMoveIsOnBothBoards(isEastEditedSince);
+    assertNoMoveIsOnEitherBoard(isEastEditedSince);
   }
 
   @ParameterizedTest
@@ -333,7 +331,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertOnlyTheFirstErasMoveIsOnBothBoards(isEastEditedSince);
+    assertNoMoveIsOnEitherBoard(isEastEditedSince);
   }
 
   @Test
@@ -345,7 +343,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertNorthGoesOnWith("before", "missed", "working");
+    assertNorthGoesOnWith("before", "working");
   }
 
   @Test
@@ -357,7 +355,7 @@ class RepeatedLossTest extends TwoSidesScenario {
 
     heal();
 
-    assertNorthGoesOnWith("before", "missed");
+    assertNorthGoesOnWith("before");
   }
 
   @Test
@@ -371,7 +369,7 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertTurnedDown(new Command.Vouch(G, "north", true), G, NOT_POSSIBLE, "has a majority");
     fleet.runFor(AGES);
 
-    assertNorthGoesOnWith("before", "missed");
+    assertNorthGoesOnWith("before");
   }
 
   /** The edit is rejected, since the berth exists. */
@@ -520,9 +518,9 @@ class RepeatedLossTest extends TwoSidesScenario {
     assertThat(add("late", D)).isInstanceOf(Answer.Refused.class);
   }
 
-  private void assertOnlyTheFirstErasMoveIsOnBothBoards(boolean isEastEditedSince) {
-    assertThat(stateVia(D)).contains("before").contains("missed").doesNotContain("chosen");
-    assertThat(stateOf("east", D)).contains("missed").doesNotContain("chosen");
+  private void assertNoMoveIsOnEitherBoard(boolean isEastEditedSince) {
+    assertThat(stateVia(D)).contains("before").doesNotContain("missed", "chosen");
+    assertThat(stateOf("east", D)).doesNotContain("missed", "chosen");
     assertThat(stateOf("east", D).contains("working")).isEqualTo(isEastEditedSince);
     assertConfirmedEditsAreKept(D);
   }

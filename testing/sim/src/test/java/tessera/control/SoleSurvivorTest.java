@@ -409,7 +409,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     confirm("third", F);
     fleet.restart(D, E);
     fleet.runFor(AGES);
-    assertNorthGoesOnWith("before", "second", "third");
+    assertNorthGoesOnWith("before", "third");
   }
 
   /** They cannot know that they were declared lost, so the harm can only be bounded. */

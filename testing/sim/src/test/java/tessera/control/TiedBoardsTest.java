@@ -79,7 +79,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void suchMovesAreRedoneIfNoSurvivorWasEdited() {
+  void suchMovesAreOnNoBoardEvenIfNoSurvivorWasEdited() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -87,8 +87,8 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
     meet();
 
-    assertThat(boardsWith("first")).containsExactly("east", "north");
-    assertThat(boardsWith("second")).containsExactly("east", "south");
+    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("second")).isEmpty();
   }
 
   @Test
@@ -102,7 +102,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     meet();
 
     assertThat(boardsWith("early")).containsExactly("east", "north");
-    assertThat(boardsWith("late")).containsExactly("east", "south");
+    assertThat(boardsWith("late")).isEmpty();
   }
 
   @Test
@@ -115,7 +115,6 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     LOST.forEach(server -> fleet.network().cut(server, I));
     List.of(A, B, C, F).forEach(server -> fleet.network().repair(server, I));
     part();
-    edit("also chosen", I, east);
     edit("chosen", F, north);
 
     meet();
@@ -140,7 +139,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void aMoveIsRedoneIfTheRivalOfAnUneditedSurvivorReturnsLater() {
+  void aMoveIsOnNoBoardIfTheRivalOfAnUneditedSurvivorReturnsLater() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -148,8 +147,8 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
     meetEastBeforeNorth();
 
-    assertThat(boardsWith("first")).containsExactly("east", "north");
-    assertThat(boardsWith("plain")).containsExactly("east");
+    assertThat(boardsWith("first")).isEmpty();
+    assertThat(boardsWith("plain")).isEmpty();
   }
 
   @Test
@@ -166,7 +165,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  void aMoveIsRedoneThoughOneSurvivorIsDownAtTheMeeting() {
+  void aMoveIsOnNoBoardThoughOneSurvivorIsDownAtTheMeeting() {
     beginWith(64);
     part();
     edit("first", D, north, east);
@@ -180,7 +179,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     fleet.restart(F);
     meet();
 
-    assertThat(boardsWith("first")).containsExactly("east", "north");
+    assertThat(boardsWith("first")).isEmpty();
   }
 
   @Test
@@ -217,7 +216,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
       meet();
 
       assertThat(boardsWith("early")).containsExactly("east", "north");
-      assertThat(boardsWith("plain")).containsExactly("east");
+      assertThat(boardsWith("plain")).isEmpty();
     }
   }
 
@@ -231,7 +230,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     meet();
 
     assertThat(boardsWith("early")).containsExactly("east", "north");
-    assertThat(boardsWith("plain")).containsExactly("east");
+    assertThat(boardsWith("plain")).isEmpty();
   }
 
   /** East's superseded era meets the survivors before north's does. */
@@ -271,7 +270,7 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
 
   /** North's working side has applied nothing new, because an earlier move is in doubt there. */
   @Test
-  void aShareThatStillWaitsForItsTurnInASupersededEraIsNotHalved() {
+  void aShareThatStillWaitsForItsTurnInASupersededEraIsOnNoBoard() {
     beginWith(64);
     SimulatedBoard central = fleet.createBoard("central", A, B, C);
     fleet.runFor(NOTICED);
@@ -282,18 +281,15 @@ class TiedBoardsTest extends MovesAcrossLossScenario {
     part();
     LOST.forEach(fleet::resume);
     fleet.runFor(Duration.ofMillis(800));
-    var first = submit("first", G, east, north);
+    submit("first", G, east, north);
     edit("plain", G, east);
     fleet.runFor(NOTICED);
-    assertThat(first.isConfirmed()).isFalse();
     assertThat(north.on(D).replica().holds()).hasSize(2);
 
     meet();
 
-    assertThat(boardsWith("plain")).containsExactly("east");
-    // It was unconfirmed when the sides met, so it may be redone or not.
-    assertThat(boardsWith("first")).isIn(List.of(), List.of("east", "north"));
-    assertThat(first.isConfirmed() && boardsWith("first").isEmpty()).isFalse();
+    assertThat(boardsWith("plain")).isEmpty();
+    assertThat(boardsWith("first")).isEmpty();
   }
 
   @Test

@@ -25,13 +25,13 @@ import tessera.sim.fleet.Submission;
 /** Tests the meeting of a survivor, F, with the working majority that it was told is lost. */
 class UneditedSurvivorTest extends TwoSidesScenario {
   @Test
-  void theSurvivorGoesOnWithTheEditsThatOnlyTheOtherSideHasConfirmed() {
+  void theSurvivorGoesOnAlthoughOnlyTheOtherSideHasConfirmedEdits() {
     goOnFromF("ABCF", "north");
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
     assertThat(add("later", F)).isInstanceOf(Answer.Confirmed.class);
   }
 
@@ -60,7 +60,7 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     order(new Command.AdoptServers(List.of(B, C, D, E), false, true), F);
     fleet.runFor(AGES);
 
-    assertNorthGoesOnWith("before", "working");
+    assertNorthGoesOnWith("before");
     assertThat(add("later", F)).isInstanceOf(Answer.Confirmed.class);
   }
 
@@ -77,15 +77,15 @@ class UneditedSurvivorTest extends TwoSidesScenario {
   }
 
   @Test
-  void theEditsAreRedoneIfAServerOfTheChosenSideDoesNotAnswer() {
+  void theOperatorsChoiceStandsIfAServerOfThatSideDoesNotAnswer() {
     goOnFromF("ABCF", "north");
     fleet.crash(F);
 
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertThat(stateVia(D)).contains("before", "working");
-    assertThat(requireNonNull(fleet.server(D).directory().board("north")).roster().era()).isOne();
+    assertThat(stateVia(D)).contains("before").doesNotContain("working");
+    assertThat(keptStatesOf("north", D)).anyMatch(state -> state.contains("working"));
   }
 
   @ParameterizedTest
@@ -99,9 +99,7 @@ class UneditedSurvivorTest extends TwoSidesScenario {
     fleet.runFor(AGES);
 
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
-    assertEveryServerShows("before", "racing");
-    assertThat(stateVia(F)).doesNotContainPattern("racing.*working");
-    assertConfirmedEditsAreKept(F);
+    assertNorthGoesOnWith("before", "racing");
   }
 
   @Test

@@ -50,7 +50,8 @@ final class SwarmTest {
   }
 
   @Test
-  void uneditedSurvivorsRedoEveryConfirmedEdit() throws InterruptedException, ExecutionException {
+  void everyConfirmedEditStaysReadableBesideUneditedSurvivors()
+      throws InterruptedException, ExecutionException {
     var runner = new SeedRunner(3, failed -> {});
     long first = SeedRun.FIRST_WITH_UNEDITED_SURVIVORS;
 
