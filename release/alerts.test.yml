@@ -223,6 +223,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tessera_provider_keys_age_seconds{job="tessera", instance="s1"}', values: '0+60x30'}
+      - {series: 'tessera_provider_keys_age_seconds{job="tessera", instance="s2"}', values: '59x30'}
+    alert_rule_test:
+      - alertname: TesseraProviderKeysStale
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "s1 cannot fetch the identity provider's keys, so withdrawn ones stay in force"}
+
+  - interval: 1m
+    input_series:
       - {series: 'tessera_archive_full_percent{job="tessera", instance="s1"}', values: '70 80x30'}
       - {series: 'tessera_archive_full_percent{job="tessera", instance="s2"}', values: '70x30'}
     alert_rule_test:

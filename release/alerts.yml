@@ -149,6 +149,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks, or has expired"
 
+      - alert: TesseraProviderKeysStale
+        expr: tessera_provider_keys_age_seconds > 300
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch the identity provider's keys, so withdrawn ones stay in force"
+
       - alert: TesseraIncompatiblePeer
         expr: increase(tessera_datagrams_dropped_incompatible_total[5m]) > 0
         labels: {severity: ticket}

@@ -6,20 +6,14 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.JWSVerifier;
-import com.nimbusds.jose.crypto.ECDSAVerifier;
-import com.nimbusds.jose.crypto.RSASSAVerifier;
-import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.SignedJWT;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.URI;
-import java.text.ParseException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,15 +26,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The keys that an identity provider publishes (a JWKS, RFC 7517). A dedicated thread fetches them
- * each minute and whenever a token names an unknown key, so no client waits for the provider. While
+ * each minute and whenever a token fits none of them, so no client waits for the provider. While
  * the provider is down, the last keys stay in force.
  */
 public final class PublicKeys implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PublicKeys.class);
   private static final long REFRESH_SECONDS = 60;
-  private static final int TIMEOUT_MILLIS = 5_000;
-  private static final int MAX_BYTES = 256 << 10;
-  private static final int MIN_RSA_BITS = 2048;
   private static final int MAX_WITHDRAWN_KEYS = 4;
 
   /** A token that is forgotten to make room is only refused for longer before it is called bad. */
@@ -54,6 +45,8 @@ public final class PublicKeys implements AutoCloseable {
 
   /** The latest keys that the provider has ceased to publish. Their tokens are bad at once. */
   private volatile List<JWK> withdrawn = List.of();
+
+  private volatile long fetchedNanos = System.nanoTime();
 
   // Guarded by this.
   private final Map<Long, Long> firstSeen = new LinkedHashMap<>();
@@ -93,17 +86,14 @@ public final class PublicKeys implements AutoCloseable {
    */
   void verify(SignedJWT token) throws BadTokenException, JOSEException {
     long fetchOfKeys = latestGoodFetch(); // The keys that are read next are at least this new.
-    List<JWK> candidates = candidatesFor(token, keys);
-    if (isSignedByOneOf(candidates, token)) {
+    if (isSignedByOneOf(candidatesFor(token, keys), token)) {
       return;
     }
-    // A token without a key's id may be of a new key, whichever others there are.
-    if (candidates.isEmpty() || token.getHeader().getKeyID() == null) {
-      long firstSeenAt = fetchesBegunWhenFirstSeen(token);
-      fetchSoon();
-      if (fetchOfKeys <= firstSeenAt && !isSignedByOneOf(candidatesFor(token, withdrawn), token)) {
-        throw BadTokenException.forNow("this server is fetching the identity provider's keys");
-      }
+    // The token may be of a new key, also if that has the id of an old one.
+    long firstSeenAt = fetchesBegunWhenFirstSeen(token);
+    fetchSoon();
+    if (fetchOfKeys <= firstSeenAt && !isSignedByOneOf(candidatesFor(token, withdrawn), token)) {
+      throw BadTokenException.forNow("this server is fetching the identity provider's keys");
     }
     throw new BadTokenException("the token was not signed with a key of the identity provider's");
   }
@@ -117,7 +107,7 @@ public final class PublicKeys implements AutoCloseable {
 
   private static boolean isSignedByOneOf(List<JWK> keys, SignedJWT token) throws JOSEException {
     for (JWK key : keys) {
-      if (token.verify(verifierFor(key))) {
+      if (token.verify(KeySets.verifierFor(key))) {
         return true;
       }
     }
@@ -145,6 +135,11 @@ public final class PublicKeys implements AutoCloseable {
     return false;
   }
 
+  /** Returns how long a withdrawn key may have stayed in force. */
+  Duration age() {
+    return Duration.ofNanos(System.nanoTime() - fetchedNanos);
+  }
+
   private synchronized long latestGoodFetch() {
     return latestGoodFetch;
   }
@@ -160,10 +155,7 @@ public final class PublicKeys implements AutoCloseable {
 
   private void fetch() {
     try {
-      List<JWK> fetched =
-          JWKSet.load(url.toURL(), TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES).getKeys().stream()
-              .filter(PublicKeys::isStrong)
-              .toList();
+      List<JWK> fetched = KeySets.usableKeysAt(url);
       if (!fetched.equals(keys) || failing) {
         LOG.info("The identity provider has {} usable keys", fetched.size());
         List<JWK> former = keys;
@@ -176,7 +168,7 @@ public final class PublicKeys implements AutoCloseable {
         onChange.run();
       }
       failing = false;
-    } catch (IOException | ParseException | RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       if (!failing) {
         LOG.warn("Cannot fetch the identity provider's keys; keeping the last: {}", e.toString());
       }
@@ -189,17 +181,10 @@ public final class PublicKeys implements AutoCloseable {
   private synchronized void onFetched(boolean succeeded) {
     if (succeeded) {
       latestGoodFetch = fetchesBegun;
+      fetchedNanos = System.nanoTime();
     }
     fetching = false;
     restsUntilNanos = System.nanoTime() + rest.toNanos();
-  }
-
-  private static boolean isStrong(JWK key) {
-    return key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_BITS);
-  }
-
-  private static JWSVerifier verifierFor(JWK key) throws JOSEException {
-    return key instanceof RSAKey rsa ? new RSASSAVerifier(rsa) : new ECDSAVerifier(key.toECKey());
   }
 
   @Override

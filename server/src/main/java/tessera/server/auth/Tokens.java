@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +47,19 @@ public final class Tokens {
     }
   }
 
+  /** A time that runs on with the monotonic clock, whatever is done to the wall clock. */
+  private record Reading(long millis, long takenNanos) {
+    long millisNow() {
+      return millis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - takenNanos);
+    }
+  }
+
   private final @Nullable Provider provider;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Secrets secrets;
   private volatile Cache cache = new Cache();
   private volatile boolean isServerRemoved;
+  private volatile @Nullable Reading fleetTime;
 
   public Tokens(Secret secret) {
     this(Secrets.of(secret));
@@ -97,6 +106,22 @@ public final class Tokens {
   /** Is false until the keys of the identity provider, if there is one, have been fetched. */
   public boolean hasAllKeys() {
     return provider == null || provider.keys().areKnown();
+  }
+
+  /** Returns the time since the identity provider's keys were fetched, or 0 without a provider. */
+  public long keysAgeSeconds() {
+    return provider == null ? 0 : provider.keys().age().toSeconds();
+  }
+
+  /** Takes note of the time that most servers' clocks have reached by now. */
+  public void onFleetTime(long millis) {
+    fleetTime = new Reading(millis, System.nanoTime());
+  }
+
+  /** Goes by the fleet's time if that is later, or a slow clock would accept expired tokens. */
+  public boolean hasExpired(Rights rights, long nowMillis) {
+    Reading fleet = fleetTime;
+    return rights.hasExpired(fleet == null ? nowMillis : Math.max(nowMillis, fleet.millisNow()));
   }
 
   /** The listener is called, on any thread, when tokens that were valid may no longer be. */
@@ -146,8 +171,11 @@ public final class Tokens {
       }
       known.rights().put(token, rights);
     }
-    if (rights.hasExpired(nowMillis)) {
-      throw new BadTokenException("the token has expired; get a new one from `tessera token`");
+    if (hasExpired(rights, nowMillis)) {
+      throw new BadTokenException(
+          rights.hasExpired(nowMillis)
+              ? "the token has expired; get a new one from `tessera token`"
+              : "the token has expired by most servers' clocks, which are ahead of this one's");
     }
     return rights;
   }

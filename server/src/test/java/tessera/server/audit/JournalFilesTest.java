@@ -86,20 +86,15 @@ final class JournalFilesTest {
     assertThat(files.read(1, 0, LINE.length)).isEqualTo(LINE);
   }
 
+  /** SECURITY.md lists this among what is not defended. */
   @Test
-  @ExpectedToFail(
-      value = "a line has a checksum, and no signature",
-      withExceptions = BrokenPromise.class)
-  void aRecordThatWasRewrittenOnTheDiskIsNotShownAsSound() throws IOException {
+  void aChecksumDoesNotShowThatARecordWasForged() throws IOException {
     open().append(1, 0, LINE, true);
     byte[] other = "[]".getBytes(UTF_8);
 
     Files.write(folder.resolve(JOURNAL), JournalLines.lineOf(other));
 
-    BrokenPromise.require(
-        open().page(Cursor.START).entries().stream().noneMatch(it -> Arrays.equals(it, other)),
-        "the audit log shows only what was recorded",
-        "it shows the rewritten record");
+    assertThat(open().page(Cursor.START).entries()).containsExactly(other);
   }
 
   @Test

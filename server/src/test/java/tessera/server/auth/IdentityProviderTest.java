@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.server.testing.Await;
 import tessera.server.testing.Provider;
 import tessera.testing.BrokenPromise;
@@ -179,6 +181,68 @@ final class IdentityProviderTest {
     awaitGood(sign(next, claims()));
 
     Await.until("the old key is forgotten", () -> !verdictOn(old).equals("good"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty':'EC','crv':'BP-256','x':'AA','y':'AA'}",
+        "{'kty':'RSA','key_ops':['teleport'],'n':'AA','e':'AQAB'}",
+        "{'kty':'RSA','kid':'no modulus'}",
+        "{'kty':'AKP','alg':'ML-DSA-44'}",
+        "null",
+        "7"
+      })
+  void anUnusableEntryKeepsNoWithdrawnKeyInForce(String entry) throws Exception {
+    trust("roles", Duration.ZERO);
+    ECKey next = Provider.key("next");
+    provider.otherEntries = entry.replace('\'', '"') + ",";
+    provider.published = List.of(next);
+
+    awaitGood(sign(next, claims()));
+
+    assertThat(finalVerdictOn(sign(key, claims("fresh")))).isEqualTo("bad");
+  }
+
+  @Test
+  void aKeyMayListOperationsThatAreUnknown() throws Exception {
+    ECKey next = Provider.key("next");
+    provider.otherEntries =
+        next.toPublicJWK().toString().replace("{", "{\"key_ops\":[\"verify\",\"teleport\"],") + ",";
+    trust("roles", LONG_REST);
+
+    assertThat(verdictOn(sign(next, claims()))).isEqualTo("good");
+  }
+
+  @Test
+  void aNewKeyUnderTheOldIdIsNotCalledBad() throws Exception {
+    trust("roles", Duration.ZERO);
+    ECKey next = Provider.key("first");
+    provider.published = List.of(next);
+
+    assertThat(finalVerdictOn(sign(next, claims()))).isEqualTo("good");
+  }
+
+  @Test
+  void aSlowClockAcceptsNoTokenThatHasExpiredByTheFleets() throws Exception {
+    trust("roles", LONG_REST);
+    String brief = sign(key, claims());
+    String lasting = sign(key, claims().expirationTime(inSeconds(86_400)));
+    assertThat(verdictOn(brief)).isEqualTo("good");
+
+    tokens.onFleetTime(inSeconds(7_200).toInstant().toEpochMilli());
+
+    assertThat(verdictOn(brief)).isEqualTo("bad");
+    assertThat(verdictOn(lasting)).isEqualTo("good");
+  }
+
+  @Test
+  void aSlowFleetRevivesNoToken() throws Exception {
+    trust("roles", LONG_REST);
+
+    tokens.onFleetTime(inSeconds(-7_200).toInstant().toEpochMilli());
+
+    assertThat(verdictOn(sign(key, claims().expirationTime(inSeconds(-1))))).isEqualTo("bad");
   }
 
   @Test

@@ -30,6 +30,10 @@ public final class Provider implements AutoCloseable {
 
   public final AtomicInteger fetches = new AtomicInteger();
   public volatile List<JWK> published = List.of();
+
+  /** JSON text that goes before the published keys. Each entry ends in a comma. */
+  public volatile String otherEntries = "";
+
   public volatile boolean down;
   private final HttpServer http;
 
@@ -39,7 +43,11 @@ public final class Provider implements AutoCloseable {
         "/keys",
         exchange -> {
           try (exchange) {
-            byte[] body = new JWKSet(published).toString().getBytes(UTF_8);
+            byte[] body =
+                new JWKSet(published)
+                    .toString()
+                    .replaceFirst("\\[", "[" + otherEntries)
+                    .getBytes(UTF_8);
             exchange.sendResponseHeaders(down ? 500 : 200, body.length);
             fetches.incrementAndGet();
             exchange.getResponseBody().write(body);
