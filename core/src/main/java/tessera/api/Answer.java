@@ -123,7 +123,9 @@ public sealed interface Answer
       /** The board is a kept copy. */
       READ_ONLY,
       /** A different edit has this {@code client} and {@code n}. */
-      REUSED
+      REUSED,
+      /** Only a gateway gives this, so it never passes between servers. */
+      UNKNOWN_FIELD
     }
 
     private static final String JUMPED = "seq jumped from ";
@@ -132,6 +134,12 @@ public sealed interface Answer
     public static Invalid inGap(long keptSeq) {
       return new Invalid(
           Reason.GONE, JUMPED + keptSeq + " after a loss or a restore; read the board instead");
+    }
+
+    /** An empty page would make a wrong cursor look like a quiet board. */
+    public static Invalid aheadOf(long seq) {
+      return new Invalid(
+          Reason.NOT_POSSIBLE, "\"after\" is ahead of the board, which is at seq " + seq);
     }
 
     /** Whether this replica has discarded history that another may still keep. */

@@ -192,6 +192,8 @@ final class ReadHandler {
       finish(id, Answer.Invalid.inGap(history.jumps().lastSeqUpTo(after)));
     } else if (!canAnswer || (count <= 0 && !current)) {
       finish(id, board.refusal());
+    } else if (request.after() > board.seq() && !isForPeer) {
+      finish(id, Answer.Invalid.aheadOf(board.seq()));
     } else if (count <= 0) {
       finish(id, new Answer.Edits(List.of()));
     } else if (history.isCrowded()) {

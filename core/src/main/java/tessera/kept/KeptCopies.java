@@ -271,6 +271,8 @@ public final class KeptCopies {
               readHistory(kept, request, answer);
             }
           });
+    } else if (request.after() > summary.seq()) {
+      answer.accept(Answer.Invalid.aheadOf(summary.seq()));
     } else if (summary.jumps().skipGapsAfter(request.after()) < kept.historyAfter(summary)) {
       answer.accept(HistoryGaps.ofCopy(kept.name, kept.historyAfter(summary)));
     } else if (summary.hasCheckpointedEditsAfter(request.after())) {

@@ -3,7 +3,10 @@ package tessera.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
@@ -12,8 +15,8 @@ import tessera.server.auth.Rights;
 import tessera.server.gateway.http.HttpRoutes;
 
 final class AuditedRoutesTest {
-  private static final String BODY =
-      "{'app':'json','replicas':3,'servers':%s,'confirm':true,'retainDays':9}";
+  private static final Map<String, String> VALUES =
+      Map.of("app", "'json'", "replicas", "3", "confirm", "true", "retainDays", "9");
   private static final String LIST_BOARDS = "\0\0";
 
   @AutoClose private final FakeServer server = new FakeServer();
@@ -25,7 +28,13 @@ final class AuditedRoutesTest {
       String path = route.path().pattern().replace("([^/]*)", "north");
       if (!route.method().equals(HttpMethod.GET)
           && !List.of("/v1/edits", "/v1/reads", "/v1/ok-to-stop").contains(path)) {
-        String body = BODY.formatted(route.method().equals(HttpMethod.PUT) ? "[]" : "['s1']");
+        var values = new HashMap<>(VALUES);
+        values.put("servers", route.method().equals(HttpMethod.PUT) ? "[]" : "['s1']");
+        String body =
+            route.kind().fields().stream()
+                .filter(values::containsKey)
+                .map(field -> "'" + field + "':" + values.get(field))
+                .collect(Collectors.joining(",", "{", "}"));
         server.recorded.clear();
 
         server

@@ -168,7 +168,11 @@ final class GatewayMemoryTest {
   @ParameterizedTest
   @ValueSource(strings = {"POST /v1/edits", "PUT /v1/boards/north", "DELETE /v1/boards/north"})
   void anHttpRequestIsChargedUntilTheServiceAnswersThoughItsClientHasGone(String line) {
-    gateway.connect().request(line, ines, "{'app':'json'," + EDIT).hangUp();
+    String body =
+        line.startsWith("POST")
+            ? "{" + EDIT
+            : "{" + (line.startsWith("PUT") ? "'app':'json'," : "") + "'x-note':'" + TEXT + "'}";
+    gateway.connect().request(line, ines, body).hangUp();
     gateway.turn();
     assertThat(resources.inFlight.usedBytes()).isGreaterThan(TEXT.length());
 

@@ -44,7 +44,7 @@ final class HttpApiTest {
     var response =
         planner.edit(
             "{'boards': {'north': [ {'note': 'é \\' \\\\', \n 'x': 1.50} ], 'north2': []},"
-                + " 'unheardOf': {'a': [1]}, 'n': 12, 'client': 'c', 'settled': 10, 'at': null}");
+                + " 'x-unheardOf': {'a': [1]}, 'n': 12, 'client': 'c', 'settled': 10, 'at': null}");
 
     assertThat(response.json()).isEqualTo(json("{'status':'confirmed','seqs':{'north':1}}"));
     var edit = (Request.Edit) server.requests.get(0);
@@ -234,7 +234,7 @@ final class HttpApiTest {
     assertResponse(
         planner.get("/v1/cluster"),
         200,
-        "{'id':'c1','servers':[{'name':'s1','url':'http://[::1]:7400','zone':'a','status':'up'}]}");
+        "{'id':'c1','features':['follows','unknown_field'],'servers':[{'name':'s1','url':'http://[::1]:7400','zone':'a','status':'up'}]}");
     assertThat(admin.get("/v1/replicas").json().at("/replicas/0/pending").asInt(-1)).isZero();
     assertThat(admin.metric("tessera_live_bytes")).isPositive();
   }

@@ -67,8 +67,10 @@ final class NarrowRightsTest {
     var open = new ArrayList<String>();
     for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
       String path = route.path().pattern().replace("([^/]*)", "north");
-      String boards = path.equals("/v1/reads") ? "['north']" : "{'north':[]}";
-      String body = "{'client':'c','n':1,'boards':" + boards + "}";
+      String body =
+          path.equals("/v1/reads")
+              ? "{'boards':['north']}"
+              : "{'client':'c','n':1,'boards':{'north':[]}}";
       if (!OPEN_TO_ANY_TOKEN.contains(path)
           && !route.path().matcher("/").matches()
           && http.send(route.method().name(), path, body).code() != 403) {

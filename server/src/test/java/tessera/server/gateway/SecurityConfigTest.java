@@ -137,8 +137,10 @@ final class SecurityConfigTest {
     for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
       String path = route.path().pattern().replace("([^/]*)", "north");
       if (!open.contains(path) && !route.path().matcher("/").matches()) {
-        String boards = path.equals("/v1/reads") ? "['north']" : "{'north':[]}";
-        String body = "{'client':'c','n':1,'boards':" + boards + "}";
+        String body =
+            path.equals("/v1/reads")
+                ? "{'boards':['north']}"
+                : "{'client':'c','n':1,'boards':{'north':[]}}";
         assertThat(nobody.send(route.method().name(), path, body).code()).as(path).isEqualTo(403);
       }
     }

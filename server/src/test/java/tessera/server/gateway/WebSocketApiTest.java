@@ -101,8 +101,10 @@ final class WebSocketApiTest {
   @Test
   void presenceIsStampedWithTheTokensSubjectAndEndsWithTheWatchOrTheSocket() throws Exception {
     String here =
-        "{'type':'presence','ref':2,'board':'north','client':'c','subject':'boss','data':[1, 2]}";
+        "{'type':'presence','ref':2,'board':'north','client':'c','x-subject':'boss','data':[1, 2]}";
     socket.ask(WATCH);
+    assertThat(socket.ask(here.replace("x-", "")).path("reason").asString())
+        .isEqualTo("unknown_field");
     socket.send(here);
 
     assertThat(socket.next("presence"))

@@ -194,9 +194,7 @@ public record RequestValidator(Rights rights) {
   }
 
   public Request.CreateBoard create(ClientRequest message) {
-    if (!rights.mayCreate(String.valueOf(message.board))) {
-      throw forbidden("make that board", "--create or --admin");
-    }
+    requireCreateRight(message.board);
     String board = boardId(message.board);
     String app = message.app;
     if (app == null || !NameSyntax.isValid(app)) {
@@ -230,6 +228,12 @@ public record RequestValidator(Rights rights) {
       throw forbidden("read " + board, "--read");
     }
     return board;
+  }
+
+  public void requireCreateRight(@Nullable String board) {
+    if (!rights.mayCreate(String.valueOf(board))) {
+      throw forbidden("make that board", "--create or --admin");
+    }
   }
 
   public void requireAdmin(String action) {

@@ -26,7 +26,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
@@ -369,7 +368,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         && headers.contains(SEC_WEBSOCKET_VERSION, "13", false)
         && headers.contains(SEC_WEBSOCKET_KEY)
         && head.method().equals(HttpMethod.GET)
-        && new QueryStringDecoder(head.uri()).rawPath().equals(HttpRoutes.WEBSOCKET_PATH);
+        && HttpRoutes.asksWebSocket(head);
   }
 
   private void upgrade(ChannelHandlerContext context, HttpRequest head) {

@@ -46,6 +46,7 @@ import tessera.server.gateway.connection.ServiceBridge;
 import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.RequestJsonReader;
+import tessera.server.gateway.json.RequestKind;
 import tessera.server.gateway.json.ResponseJson;
 import tessera.server.metrics.PrometheusExporter;
 
@@ -84,30 +85,35 @@ public final class HttpRoutes {
         GET  /v1/openapi.json          all the routes, described for tools
       """;
 
-  public record Route(HttpMethod method, Pattern path, Consumer<Exchange> action) {
-    public Route(HttpMethod method, String path, Consumer<Exchange> action) {
-      this(method, Pattern.compile(path), action);
+  public record Route(
+      HttpMethod method, Pattern path, RequestKind kind, Consumer<Exchange> action) {
+    Route(HttpMethod method, String path, RequestKind kind, Consumer<Exchange> action) {
+      this(method, Pattern.compile(path), kind, action);
+    }
+
+    Route(HttpMethod method, String path, Consumer<Exchange> action) {
+      this(method, path, RequestKind.PLAIN, action);
     }
   }
 
   /** Each is described in {@code openapi.json}. */
   public static final List<Route> ROUTES =
       List.of(
-          new Route(POST, "/v1/edits", Exchange::edit),
-          new Route(GET, "/v1/boards/([^/]*)", Exchange::read),
-          new Route(PUT, "/v1/boards/([^/]*)", Exchange::create),
-          new Route(GET, "/v1/boards/([^/]*)/history", Exchange::history),
+          new Route(POST, "/v1/edits", RequestKind.EDIT, Exchange::edit),
+          new Route(GET, "/v1/boards/([^/]*)", RequestKind.READ, Exchange::read),
+          new Route(PUT, "/v1/boards/([^/]*)", RequestKind.CREATE, Exchange::create),
+          new Route(GET, "/v1/boards/([^/]*)/history", RequestKind.HISTORY, Exchange::history),
           new Route(GET, "/v1/boards/([^/]*)/retention", Exchange::retention),
-          new Route(PUT, "/v1/boards/([^/]*)/retention", Exchange::retain),
-          new Route(POST, CUT_PATH, Exchange::cut),
-          new Route(POST, "/v1/init", Exchange::init),
-          new Route(POST, "/v1/archival", Exchange::archival),
+          new Route(PUT, "/v1/boards/([^/]*)/retention", RequestKind.RETAIN, Exchange::retain),
+          new Route(POST, CUT_PATH, RequestKind.CUT, Exchange::cut),
+          new Route(POST, "/v1/init", RequestKind.INIT, Exchange::init),
+          new Route(POST, "/v1/archival", RequestKind.ARCHIVAL, Exchange::archival),
           new Route(GET, "/v1/cluster", Exchange::cluster),
           new Route(GET, "/v1/placement", Exchange::placement),
-          new Route(GET, "/v1/replicas", Exchange::replicas),
-          new Route(GET, "/v1/replicas/([^/]*)", Exchange::sample),
+          new Route(GET, "/v1/replicas", RequestKind.REPLICAS, Exchange::replicas),
+          new Route(GET, "/v1/replicas/([^/]*)", RequestKind.SAMPLE, Exchange::sample),
           new Route(GET, "/v1/secrets", Exchange::secrets),
-          new Route(GET, "/v1/audit", Exchange::audit),
+          new Route(GET, "/v1/audit", RequestKind.AUDIT, Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
           command(GET, "/v1/status", it -> new Command.Status()),
           command(GET, "/v1/boards", it -> new Command.ListBoards()),
@@ -119,29 +125,29 @@ public final class HttpRoutes {
               GET,
               "/v1/boards/([^/]*)/replicas",
               it -> new Command.Describe(CommandParser.board(it.board))),
-          command(POST, "/v1/boards/([^/]*)/resize", it -> CommandParser.resize(it.fromBody())),
+          command(
+              POST,
+              "/v1/boards/([^/]*)/resize",
+              RequestKind.RESIZE,
+              it -> CommandParser.resize(it.message())),
           command(POST, "/v1/servers/([^/]*)/drain", it -> new Command.Drain(it.server())),
           command(POST, "/v1/servers/([^/]*)/undrain", it -> new Command.Undrain(it.server())),
           command(
               POST,
               "/v1/ok-to-stop",
-              it -> CommandParser.checkStop(RequestJsonReader.readBody(it.call.body()))),
+              RequestKind.CHECK_STOP,
+              it -> CommandParser.checkStop(it.message())),
           command(POST, "/v1/upgrade/finalize", it -> new Command.FinalizeUpgrade()),
           command(POST, "/v1/replacement/pause", it -> new Command.PauseReplacement(true)),
           command(POST, "/v1/replacement/resume", it -> new Command.PauseReplacement(false)),
           command(POST, "/v1/servers/([^/]*)/remove", it -> new Command.Remove(it.server())),
-          command(
-              POST,
-              "/v1/vouch",
-              it -> CommandParser.vouch(RequestJsonReader.readBody(it.call.body()))),
+          command(POST, "/v1/vouch", RequestKind.VOUCH, it -> CommandParser.vouch(it.message())),
           command(
               POST,
               "/v1/accept-loss",
-              it -> CommandParser.acceptLoss(RequestJsonReader.readBody(it.call.body()))),
-          command(
-              POST,
-              "/v1/adopt",
-              it -> CommandParser.adopt(RequestJsonReader.readBody(it.call.body()))),
+              RequestKind.ACCEPT_LOSS,
+              it -> CommandParser.acceptLoss(it.message())),
+          command(POST, "/v1/adopt", RequestKind.ADOPT, it -> CommandParser.adopt(it.message())),
           new Route(GET, "/metrics", Exchange::metrics),
           new Route(GET, HEALTH_PATH, Exchange::health),
           new Route(GET, READINESS_PATH, Exchange::readiness),
@@ -169,8 +175,27 @@ public final class HttpRoutes {
     return new QueryStringDecoder(head.uri()).rawPath().equals(HEALTH_PATH);
   }
 
+  /** One with an unknown parameter goes to {@link #serve} instead, which names it. */
+  static boolean asksWebSocket(HttpRequest head) {
+    var uri = new QueryStringDecoder(head.uri());
+    if (!uri.rawPath().equals(WEBSOCKET_PATH)) {
+      return false;
+    }
+    try {
+      RequestKind.PLAIN.requireKnownParameters(uri.parameters().keySet());
+      return true;
+    } catch (RequestDeniedException | IllegalArgumentException unknown) {
+      return false;
+    }
+  }
+
   private static Route command(HttpMethod method, String path, Function<Exchange, Command> reader) {
-    return new Route(method, path, exchange -> exchange.command(reader));
+    return command(method, path, RequestKind.PLAIN, reader);
+  }
+
+  private static Route command(
+      HttpMethod method, String path, RequestKind kind, Function<Exchange, Command> reader) {
+    return new Route(method, path, kind, exchange -> exchange.command(reader));
   }
 
   /**
@@ -230,7 +255,7 @@ public final class HttpRoutes {
       if (match.matches()) {
         if (route.method().equals(method)) {
           String board = match.groupCount() > 0 ? match.group(1) : null;
-          route.action().accept(new Exchange(call, board, query, method.equals(GET)));
+          route.action().accept(new Exchange(call, route.kind(), board, query, method.equals(GET)));
           return;
         }
         allowed.add(route.method().name());
@@ -259,8 +284,10 @@ public final class HttpRoutes {
   /** One request and its response. */
   final class Exchange {
     private final Call call;
+    private final RequestKind kind;
     private final @Nullable String board;
     private final Map<String, List<String>> query;
+    private @Nullable ClientRequest parsed;
     private boolean changesNothing;
     private boolean isProbe;
 
@@ -272,10 +299,12 @@ public final class HttpRoutes {
 
     Exchange(
         Call call,
+        RequestKind kind,
         @Nullable String board,
         Map<String, List<String>> query,
         boolean changesNothing) {
       this.call = call;
+      this.kind = kind;
       this.board = board;
       this.query = query;
       this.changesNothing = changesNothing;
@@ -283,19 +312,20 @@ public final class HttpRoutes {
 
     void edit() {
       RequestValidator bearer = bearer();
-      ClientRequest message = fromBody();
+      ClientRequest message = message();
       submit(bearer.edit(message, System.currentTimeMillis(), call.stamper()), message);
     }
 
     void read() {
-      RequestValidator bearer = bearer();
-      ClientRequest message = fromUrl();
+      RequestValidator bearer = reader();
+      ClientRequest message = message();
       submitRead(bearer.read(message), message);
     }
 
     void create() {
       RequestValidator bearer = bearer();
-      ClientRequest message = fromBody();
+      bearer.requireCreateRight(board);
+      ClientRequest message = message();
       Request.CreateBoard creation = bearer.create(message);
       if (message.retainDays == ClientRequest.ABSENT) {
         administer(bearer, creation, message, HttpResponses::of);
@@ -325,27 +355,27 @@ public final class HttpRoutes {
     }
 
     void retention() {
-      RequestValidator bearer = bearer();
-      ClientRequest message = fromUrl();
+      RequestValidator bearer = reader();
+      ClientRequest message = message();
       submit(bearer.retention(message), message);
     }
 
     void retain() {
       RequestValidator bearer = bearer();
       bearer.requireAdmin("change how long history is kept");
-      ClientRequest message = fromBody();
+      ClientRequest message = message();
       administer(bearer, RequestValidator.retain(message), message, HttpResponses::of);
     }
 
     void history() {
-      RequestValidator bearer = bearer();
-      ClientRequest message = fromUrl();
+      RequestValidator bearer = reader();
+      ClientRequest message = message();
       submit(bearer.history(message), message);
     }
 
     void cut() {
       RequestValidator bearer = bearer();
-      ClientRequest message = fromBody();
+      ClientRequest message = message();
       changesNothing = true;
       submitRead(bearer.cut(message), message);
     }
@@ -353,7 +383,8 @@ public final class HttpRoutes {
     void init() {
       RequestValidator bearer = bearer();
       bearer.requireAdmin("found the cluster");
-      administer(bearer, founding(), fromUrl(), HttpResponses::of);
+      ClientRequest message = message();
+      administer(bearer, founding(), message, HttpResponses::of);
     }
 
     /** The parameters are those of {@code tessera restore}. */
@@ -378,6 +409,7 @@ public final class HttpRoutes {
     void archival() {
       RequestValidator bearer = bearer();
       bearer.requireBackupRight();
+      ClientRequest message = message();
       BackupRequest asked = CommandParser.archival(call.body());
       BackupRequest request =
           asked instanceof BackupRequest.ListBoards list
@@ -392,8 +424,6 @@ public final class HttpRoutes {
       if (!changesNothing) {
         bearer.requireAdmin("restore a backup");
       }
-      ClientRequest message = fromUrl();
-      RequestValidator.timeoutMillis(message); // A callback must not throw this error.
       Function<Reply, FullHttpResponse> show =
           reply -> HttpResponses.encoded(request, reply.answer());
       if (request instanceof BackupRequest.Mark && !query.containsKey("cluster")) {
@@ -409,6 +439,7 @@ public final class HttpRoutes {
      * answers would pass for those of the listed server.
      */
     private void inNamedCluster(Function<Reply, FullHttpResponse> show, Runnable serve) {
+      message();
       List<String> wanted = query.get("cluster");
       if (wanted == null) {
         serve.run();
@@ -437,7 +468,8 @@ public final class HttpRoutes {
     void command(Function<Exchange, Command> reader) {
       RequestValidator bearer = bearer();
       bearer.requireAdmin("manage the fleet");
-      administer(bearer, reader.apply(this), fromUrl(), HttpResponses::of);
+      ClientRequest message = message();
+      administer(bearer, reader.apply(this), message, HttpResponses::of);
     }
 
     void audit() {
@@ -464,6 +496,7 @@ public final class HttpRoutes {
 
     void cluster() {
       bearer();
+      message();
       charged(
           charge ->
               bridge.<Map.Entry<Long, List<Service.ServerInfo>>>inquire(
@@ -477,7 +510,7 @@ public final class HttpRoutes {
                           HttpResponses.ok(
                               json -> {
                                 json.field("id", Long.toHexString(cluster.getKey()));
-                                ResponseJson.servers(
+                                ResponseJson.cluster(
                                     json, cluster.getValue(), securityConfig::urlOf);
                               })),
                   this::refuse));
@@ -515,7 +548,7 @@ public final class HttpRoutes {
       OptionalLong at = RequestValidator.optional(count("at"));
       Consumer<Reply> answer =
           bridge.addingSha256(
-              RequestValidator.timeoutMillis(fromUrl()),
+              RequestValidator.timeoutMillis(message()),
               reply ->
                   respond(
                       ResponseJson.status(reply.answer()).equals(HttpResponseStatus.OK)
@@ -534,6 +567,7 @@ public final class HttpRoutes {
 
     void secrets() {
       bearer().requireAdmin("ask which secrets this server holds");
+      message();
       List<String> held = securityConfig.tokens().secrets().fingerprints();
       respond(
           HttpResponses.ok(
@@ -546,6 +580,7 @@ public final class HttpRoutes {
 
     void metrics() {
       bearer().requireMetricsRight();
+      message();
       isProbe = true;
       if (openScrapes >= MAX_OPEN_SCRAPES) {
         refuse(bridge.overloaded("too many ask this server for its metrics"));
@@ -572,6 +607,7 @@ public final class HttpRoutes {
     }
 
     void describe() {
+      message();
       respond(OpenApi.response());
     }
 
@@ -600,6 +636,7 @@ public final class HttpRoutes {
     }
 
     void notAnUpgrade() {
+      message();
       respond(
           HttpResponses.of(
               RequestDeniedException.malformed(
@@ -608,6 +645,13 @@ public final class HttpRoutes {
 
     void frontPage() {
       respond(HttpResponses.text("text/plain; charset=utf-8", FRONT_PAGE));
+    }
+
+    /** A missing right outranks any other flaw of a request. */
+    private RequestValidator reader() {
+      RequestValidator bearer = bearer();
+      bearer.readable(board);
+      return bearer;
     }
 
     private RequestValidator bearer() {
@@ -622,23 +666,28 @@ public final class HttpRoutes {
       return bearer;
     }
 
-    private ClientRequest fromBody() {
-      ClientRequest message = RequestJsonReader.readBody(call.body());
-      message.board = board;
-      if (message.timeoutMillis == ClientRequest.ABSENT) {
-        message.timeoutMillis = count("timeoutMs");
+    /**
+     * Checks and reads the body and the URL. A route calls it before any callback, as it throws.
+     */
+    private ClientRequest message() {
+      if (parsed == null) {
+        kind.requireKnownParameters(query.keySet());
+        boolean hasJson =
+            kind.needsBody() || (kind != RequestKind.ARCHIVAL && call.body().length > 0);
+        parsed = hasJson ? RequestJsonReader.readBody(call.body()) : new ClientRequest();
+        kind.requireKnownFields(parsed);
+        if (board != null) {
+          parsed.board = board;
+        }
+        if (parsed.timeoutMillis == ClientRequest.ABSENT) {
+          parsed.timeoutMillis = count("timeoutMs");
+        }
+        RequestValidator.timeoutMillis(parsed);
+        parsed.atLeast = count("atLeast");
+        parsed.after = count("after");
+        parsed.limit = count("limit");
       }
-      return message;
-    }
-
-    private ClientRequest fromUrl() {
-      var message = new ClientRequest();
-      message.board = board;
-      message.timeoutMillis = count("timeoutMs");
-      message.atLeast = count("atLeast");
-      message.after = count("after");
-      message.limit = count("limit");
-      return message;
+      return parsed;
     }
 
     private long count(String name) {
@@ -706,7 +755,7 @@ public final class HttpRoutes {
         ServiceBridge.Question<Iterator<T>> slices,
         Consumer<T> collect,
         Supplier<FullHttpResponse> show) {
-      long timeoutMillis = RequestValidator.timeoutMillis(fromUrl());
+      long timeoutMillis = RequestValidator.timeoutMillis(message());
       var recipient = new Listings.Recipient<>(collect, () -> respond(show.get()), this::refuse);
       charged(charge -> listings.gather(slices, timeoutMillis, charge, recipient));
     }

@@ -55,6 +55,12 @@ public final class ClientRequest {
   public boolean confirm;
   public boolean setAside;
 
+  /** The {@linkplain RequestKind#bitOf bits} of the fields that were given. */
+  long givenFields;
+
+  /** The first field that no kind of request has. */
+  @Nullable String unknownField;
+
   private @Nullable RequestDeniedException flaw;
 
   /**

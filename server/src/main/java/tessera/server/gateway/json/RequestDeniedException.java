@@ -1,5 +1,6 @@
 package tessera.server.gateway.json;
 
+import java.util.List;
 import tessera.api.Answer;
 import tessera.api.StallDetector;
 
@@ -31,6 +32,13 @@ public final class RequestDeniedException extends RuntimeException {
 
   public static RequestDeniedException malformed(String message) {
     return new RequestDeniedException(Answer.Invalid.Reason.MALFORMED, message);
+  }
+
+  static RequestDeniedException unknown(String what, String name, List<String> known) {
+    return new RequestDeniedException(
+        Answer.Invalid.Reason.UNKNOWN_FIELD,
+        "this request has no %s %s; it takes %s, and names that begin with x-"
+            .formatted(what, quote(name), String.join(", ", known)));
   }
 
   public static RequestDeniedException unauthorized(String message) {

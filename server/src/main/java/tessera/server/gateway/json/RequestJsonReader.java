@@ -78,10 +78,13 @@ public final class RequestJsonReader {
     messageStart = json.offset();
     for (boolean more = json.enter(); more; more = json.hasMore('}')) {
       String name = json.commonName();
-      // In other fields null means "omitted", but for "init" it is a valid document.
-      if (json.peek() == 'n' && !name.equals("init")) {
-        skip();
+      long bit = RequestKind.bitOf(name);
+      if (bit == 0) {
+        skipUnknown(name);
+      } else if (json.peek() == 'n' && !name.equals("init")) {
+        skip(); // Null means "omitted", but for "init" it is a valid document.
       } else {
+        message.givenFields |= bit;
         readField(name);
       }
     }
@@ -126,7 +129,14 @@ public final class RequestJsonReader {
           message.boards = strings(name, "an object (to edit) or an array of ids (to read)");
         }
       }
-      default -> skip();
+      default -> throw new IllegalStateException("no reader for the field " + name);
+    }
+  }
+
+  private void skipUnknown(String name) {
+    skip();
+    if (message.unknownField == null && !RequestKind.isClientsOwn(name)) {
+      message.unknownField = name;
     }
   }
 
@@ -164,7 +174,7 @@ public final class RequestJsonReader {
       switch (name) {
         case "client" -> client = string(name);
         case "n" -> n = count(name);
-        default -> skip();
+        default -> skipUnknown(RequestKind.isClientsOwn(name) ? name : "retries." + name);
       }
     }
     return new ClientRequest.Try(client == null ? "" : client, n);

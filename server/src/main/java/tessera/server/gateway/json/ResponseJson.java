@@ -47,7 +47,7 @@ public final class ResponseJson {
     Answer answer = given.forClients();
     if (answer instanceof Answer.Invalid invalid) {
       return switch (invalid.reason()) {
-        case MALFORMED, EXPIRED, SETTLED, REUSED, NOT_A_REPLICA, READ_ONLY ->
+        case MALFORMED, EXPIRED, SETTLED, REUSED, NOT_A_REPLICA, READ_ONLY, UNKNOWN_FIELD ->
             HttpResponseStatus.BAD_REQUEST;
         case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
         case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
@@ -182,8 +182,10 @@ public final class ResponseJson {
     pending(json.rawField("state", snapshot.stateJson()), snapshot.pending());
   }
 
-  public static void servers(
+  /** Writes the servers, and the features that a client cannot take for granted. */
+  public static void cluster(
       JsonWriter json, List<Service.ServerInfo> servers, Function<Address, String> urls) {
+    json.name("features").beginArray().string("follows").string("unknown_field").endArray();
     json.name("servers").beginArray();
     for (Service.ServerInfo server : servers) {
       json.beginObject().field("name", server.id().name());

@@ -39,6 +39,7 @@ import tessera.server.gateway.connection.SlowSenderGuard;
 import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.RequestJsonReader;
+import tessera.server.gateway.json.RequestKind;
 import tessera.server.gateway.json.ResponseJson;
 import tessera.server.runtime.ServiceLane;
 
@@ -151,7 +152,12 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
           "a request needs \"ref\", a number that its answer will repeat");
     }
     long nowMillis = securityConfig.clock().millis();
-    switch (String.valueOf(message.type)) {
+    String type = String.valueOf(message.type);
+    RequestKind kind = RequestKind.ofMessage(type);
+    if (kind != null) {
+      kind.requireKnownFields(message);
+    }
+    switch (type) {
       case "hello" -> onHello(ref, message.token, nowMillis);
       case "ping" -> sender.ok(ref, json -> json.field("time", nowMillis));
       case "edit" -> submit(ref, bearer(nowMillis).edit(message, nowMillis, stamper), message);
@@ -249,7 +255,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
       throw RequestDeniedException.unauthorized(
           "first send {\"type\": \"hello\", \"ref\": 1, \"token\": ...}");
     }
-    if (bearer.rights().hasExpired(nowMillis)) {
+    if (securityConfig.tokens().hasExpired(bearer.rights(), nowMillis)) {
       throw RequestDeniedException.unauthorized(
           "the token has expired; get a new one from `tessera token`");
     }
@@ -296,7 +302,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
                 json -> {
                   json.field("id", Long.toHexString(found.cluster()));
                   json.field("server", found.server().name());
-                  ResponseJson.servers(json, found.servers(), securityConfig::urlOf);
+                  ResponseJson.cluster(json, found.servers(), securityConfig::urlOf);
                 }),
         refusal -> sender.answer(ref, refusal));
   }
@@ -310,7 +316,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     long waitMillis = Math.min(leftMillis, EXPIRY_CHECK_MILLIS);
     Runnable check =
         () -> {
-          if (waitMillis == leftMillis || rights.hasExpired(securityConfig.clock().millis())) {
+          if (waitMillis == leftMillis
+              || securityConfig.tokens().hasExpired(rights, securityConfig.clock().millis())) {
             close(WebSocketCloseStatus.POLICY_VIOLATION, "unauthorized: the token has expired");
           } else {
             sender.writeBuffer().onTimePassed(waitMillis);

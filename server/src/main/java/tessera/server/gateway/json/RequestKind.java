@@ -1,0 +1,134 @@
+package tessera.server.gateway.json;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields and URL parameters that each kind of request takes. Any other is refused, since a
+ * request that is carried out without one of its conditions does what its sender did not ask for.
+ * Names that begin with {@code x-} are the client's own, and are ignored.
+ */
+public enum RequestKind {
+  PLAIN("", ""),
+  EDIT("client n at settled follows retries boards", ""),
+  READ("", "atLeast sha256"),
+  CUT("boards sha256", "sha256"),
+  HISTORY("", "after limit"),
+  CREATE("app replicas affinity servers init retainDays", ""),
+  RETAIN("retainDays", ""),
+  RESIZE("replicas", ""),
+  CHECK_STOP("servers", ""),
+  VOUCH("servers board confirm", ""),
+  ACCEPT_LOSS("servers board confirm", ""),
+  ADOPT("servers setAside confirm", ""),
+  INIT("", "restore restored clock"),
+  ARCHIVAL("", "copies cluster server"),
+  AUDIT("", "from cluster server"),
+  REPLICAS("", "cluster server"),
+  SAMPLE("", "at cluster server"),
+
+  SOCKET_PLAIN("type ref", ""),
+  SOCKET_HELLO("type ref token", ""),
+  SOCKET_EDIT("type ref " + String.join(" ", EDIT.fields), ""),
+  SOCKET_READ("type ref board " + String.join(" ", READ.parameters), ""),
+  SOCKET_HISTORY("type ref board " + String.join(" ", HISTORY.parameters), ""),
+  SOCKET_WATCH("type ref board after local", ""),
+  SOCKET_PRESENCE("type ref board client data", ""),
+  SOCKET_BOARD("type ref board", "");
+
+  /** Every request may have this, as a field or as a parameter. */
+  private static final String TIMEOUT = "timeoutMs";
+
+  /** A bit for each field of any kind, so that an edit's fields are checked without allocation. */
+  private static final Map<String, Long> BITS = new HashMap<>();
+
+  private static final long[] ALLOWED = new long[values().length];
+
+  static {
+    for (RequestKind kind : values()) {
+      for (String field : kind.fields) {
+        BITS.putIfAbsent(field, 1L << BITS.size());
+        ALLOWED[kind.ordinal()] |= bitOf(field);
+      }
+    }
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<String> fields;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<String> parameters;
+
+  RequestKind(String fields, String parameters) {
+    this.fields = withTimeout(fields);
+    this.parameters = withTimeout(parameters);
+  }
+
+  private static List<String> withTimeout(String names) {
+    return Stream.of((names + " " + TIMEOUT).strip().split(" ", -1)).distinct().toList();
+  }
+
+  /** Returns the kind of a WebSocket's message, or null if there is none of that type. */
+  public static @Nullable RequestKind ofMessage(String type) {
+    return switch (type) {
+      case "edit" -> SOCKET_EDIT;
+      case "hello" -> SOCKET_HELLO;
+      case "ping", "cluster" -> SOCKET_PLAIN;
+      case "read" -> SOCKET_READ;
+      case "history" -> SOCKET_HISTORY;
+      case "watch" -> SOCKET_WATCH;
+      case "presence" -> SOCKET_PRESENCE;
+      case "retention", "unwatch" -> SOCKET_BOARD;
+      default -> null;
+    };
+  }
+
+  /** Returns 0 for a field that no kind of request has. */
+  static long bitOf(String field) {
+    return BITS.getOrDefault(field, 0L);
+  }
+
+  static boolean isClientsOwn(String name) {
+    return name.startsWith("x-");
+  }
+
+  public List<String> fields() {
+    return fields;
+  }
+
+  public List<String> parameters() {
+    return parameters;
+  }
+
+  /** Returns whether a request of this kind makes no sense without a JSON body. */
+  public boolean needsBody() {
+    return fields.size() > 1;
+  }
+
+  public void requireKnownFields(ClientRequest message) {
+    if (message.unknownField != null) {
+      throw RequestDeniedException.unknown("field", message.unknownField, fields);
+    }
+    long misplaced = message.givenFields & ~ALLOWED[ordinal()];
+    if (misplaced != 0) {
+      String name =
+          BITS.keySet().stream()
+              .filter(field -> bitOf(field) == Long.lowestOneBit(misplaced))
+              .findAny()
+              .orElseThrow();
+      throw RequestDeniedException.unknown("field", name, fields);
+    }
+  }
+
+  public void requireKnownParameters(Collection<String> given) {
+    for (String name : given) {
+      if (!parameters.contains(name) && !isClientsOwn(name)) {
+        throw RequestDeniedException.unknown("parameter", name, parameters);
+      }
+    }
+  }
+}
