@@ -76,6 +76,38 @@ final class OldDiskFormatTest {
     }
   }
 
+  /**
+   * These five servers have also been through a mistaken loss of {@code south} and {@code east},
+   * and hold kept copies of both. Those of format 12 have two lanes, and have redone the lost edits
+   * of {@code south}.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 12})
+  void boardsAndKeptCopiesAreAsTheyWereBeforeAndAfterFinalizing(
+      int format, @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    var folders = new OldFolders("disk-" + format);
+    try (var cluster = new ProcessCluster(dir, 5, OldFolders.SECRET)) {
+      folders.start(cluster.servers);
+      ProcessCluster.Server first = cluster.server("s1");
+      for (ProcessCluster.Server server : cluster.servers) {
+        server.awaitReady();
+      }
+      folders.assertThatBoardsAreAsTheyWere(first);
+      assertThat(read(first, "gone").field("reason")).isEqualTo("no_such_board");
+
+      assertThat(first.http.insist("POST", "/v1/upgrade/finalize", "").code()).isEqualTo(200);
+      cluster.servers.forEach(ProcessCluster.Server::kill);
+      for (ProcessCluster.Server server : cluster.servers) {
+        server.start();
+      }
+
+      for (ProcessCluster.Server server : cluster.servers) {
+        server.awaitReady();
+        folders.assertThatBoardsAreAsTheyWere(server);
+      }
+    }
+  }
+
   private static Http.Response read(ProcessCluster.Server server, String board) throws Exception {
     return server.http.insist("GET", "/v1/boards/" + board, "");
   }

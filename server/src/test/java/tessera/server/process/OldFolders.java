@@ -23,18 +23,31 @@ record OldFolders(String archive) {
   /** Gives each server its folder, and starts it. */
   void start(List<ProcessCluster.Server> servers) throws IOException {
     for (ProcessCluster.Server server : servers) {
-      Files.createDirectory(server.data);
-      try (FileSystem zip = open();
-          Stream<Path> files = Files.list(zip.getPath(server.name))) {
-        for (Path file : files.toList()) {
-          Files.copy(file, server.data.resolve(file.getFileName().toString()));
-        }
+      try (FileSystem zip = open()) {
+        unpack(zip.getPath(server.name), server.data);
       }
       server.start();
     }
   }
 
-  /** Only the archives of format 10 record hashes and histories. */
+  /** An empty {@code *.segment} stands for the hard link that it was. */
+  private static void unpack(Path packed, Path folder) throws IOException {
+    Files.createDirectory(folder);
+    try (Stream<Path> files = Files.list(packed)) {
+      for (Path file : files.sorted().toList()) {
+        String name = file.getFileName().toString();
+        if (Files.isDirectory(file)) {
+          unpack(file, folder.resolve(name));
+        } else if (name.endsWith(".segment")) {
+          Files.createLink(folder.resolve(name), folder.resolve(name.replace(".segment", ".log")));
+        } else {
+          Files.copy(file, folder.resolve(name));
+        }
+      }
+    }
+  }
+
+  /** The archives from format 10 on also record hashes and histories. */
   void assertThatBoardsAreAsTheyWere(ProcessCluster.Server server) throws Exception {
     for (Map.Entry<String, JsonNode> board : boards().properties()) {
       String route = "/v1/boards/" + board.getKey();
