@@ -36,4 +36,4 @@ A file of another cluster, or with a kept copy that is gone, stays until the ope
 ## What is left
 
 A restore does not notice history that small disks cut afterwards.
-Of two overlapping backups, the older may end up as `FILE`, with the newer beside it.
+This rule saw a loss only in the history, so [it has been replaced](../decisions/deleting-backups.md).

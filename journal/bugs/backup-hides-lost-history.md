@@ -18,4 +18,4 @@ Its message now does, and the backup counts such a board. So does a restore of t
 
 ## Cost, and what is left
 
-A cluster that was restored without its history knows of no loss. A backup names a written-off board only as its reason for keeping a replaced file.
+A cluster that was restored without its history knows of no loss.

@@ -80,7 +80,6 @@ Seeds 280100001 to 280106000 passed at `9cf689a8`, and 280200001 to 280203000 at
 These come from reading or from one run, and are not confirmed.
 
 - Nine moves were `aborted` without a fault, perhaps by a voter's mark of what is settled.
-- A frozen replica that is renamed during a backup may be left out of it.
 - After an adoption back into the old side, the next `accept-loss` needed repeating.
 - A true `vouch` may be refused after a folder has moved and come back.
 - With three servers, a dead one that has a kept copy may be impossible to remove. Starting an empty server of its name should clear the copy.

@@ -30,6 +30,8 @@ public sealed interface BackupRequest extends Request {
       case 11 -> new Retain(in.string(), in.int31());
       case 12 -> new ReadHistory(in.string(), in.number(), in.int31());
       case 13 -> new LoadHistory(in.string(), in.fixed64(), in.number(), in.bytes());
+      case 14 -> new Trace(in.string());
+      case 15 -> new ListServers();
       default -> throw new MalformedException("unknown archival request " + kind);
     };
   }
@@ -101,7 +103,8 @@ public sealed interface BackupRequest extends Request {
   /**
    * A linearizable read of the next {@link Answer.Listing}, by name.
    *
-   * @param isOfRetired whether it lists the names of deleted boards instead
+   * @param isOfRetired whether it lists the retired names instead. Its boards are then those of
+   *     them that are only written off
    * @param isForOldCommand whether the command's release cannot restore a kept copy. The flag ends
    *     the message, where a server of format 11 ignores it
    */
@@ -158,6 +161,37 @@ public sealed interface BackupRequest extends Request {
     @Override
     public void write(Encoder out) {
       out.number(2).string(board);
+    }
+  }
+
+  /** A default read of where the state comes from. The answer is a {@link Report.Provenance}. */
+  record Trace(String board) implements Export {
+    /** A board that can only be read has no eras, but its content never changes. */
+    @Override
+    public Answer answerFrom(Answer read) {
+      if (!(read instanceof Answer.Found found)) {
+        return read;
+      }
+      Event.Snapshot last = found.snapshot();
+      return new Report.Provenance(0, last.seq(), StateDigest.of(last.stateJson()), 0);
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(14).string(board);
+    }
+  }
+
+  /** Stands for a {@link Command.ListServers}. */
+  record ListServers() implements BackupRequest {
+    @Override
+    public String board() {
+      return "";
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(15);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -65,6 +66,11 @@ public final class Backup {
 
   private final Map<String, Integer> retainDays = new TreeMap<>();
   private final Map<String, String> missing = new TreeMap<>();
+
+  /** A board that returns after the last list would otherwise be named nowhere. */
+  private final Set<String> writtenOff = new TreeSet<>();
+
+  private final Set<String> historyLeftOut = new TreeSet<>();
   private Consumer<BackupManifest> done = unused -> {};
 
   /** The name in the cluster of each board in the manifest, which differs for a kept copy. */
@@ -92,6 +98,15 @@ public final class Backup {
 
   public void start(Consumer<BackupManifest> done) {
     this.done = done;
+    BoardLister.gatherRetired(
+        cluster,
+        retired -> {
+          writtenOff.addAll(retired.writtenOff());
+          listAndMark();
+        });
+  }
+
+  private void listAndMark() {
     // These first marks only serve to find out which boards are busy.
     list(
         () ->
@@ -269,16 +284,25 @@ public final class Backup {
         });
   }
 
-  private void finish(List<String> retired) {
+  private void finish(BoardLister.Retired retired) {
     var manifest =
         new BackupManifest(
             boardBackups.values().stream().map(BoardBackup::toEntry).toList(),
             clusterId,
-            retired.stream().filter(name -> !boardBackups.containsKey(name)).toList(),
+            retired.names().stream().filter(name -> !boardBackups.containsKey(name)).toList(),
             retainDays);
     Iterator<String> names = boardBackups.keySet().iterator();
     manifest.boards().forEach(board -> sources.put(board.spec().name(), names.next()));
-    done.accept(manifest.lacking(missing));
+    BackupManifest saved = manifest.lacking(missing);
+    writtenOff.addAll(retired.writtenOff());
+    writtenOff.removeAll(boardBackups.keySet());
+    new OriginBackup(cluster, width, saved.boards(), sources)
+        .start(List.copyOf(writtenOff), origin -> done.accept(saved.from(origin)));
+  }
+
+  /** Returns the boards of which the cluster may have history that {@link #addHistories} lacks. */
+  public Set<String> historyLeftOut() {
+    return historyLeftOut;
   }
 
   /**
@@ -293,9 +317,12 @@ public final class Backup {
         width,
         (board, next) -> {
           String name = board.spec().name();
-          Consumer<BackupManifest.History> onSaved =
-              history -> {
-                histories.put(name, history);
+          Consumer<HistoryBackup.Result> onSaved =
+              saved -> {
+                histories.put(name, saved.history());
+                if (saved.hasLeftOut()) {
+                  historyLeftOut.add(name);
+                }
                 next.run();
               };
           String source = sources.getOrDefault(name, name);

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.KeptCopyName;
 import tessera.api.RestoreImage;
@@ -56,7 +57,8 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
             .toList();
     return new BackupArchive(
         new BackupManifest(kept, manifest.cluster(), retired, manifest.retainDays())
-            .with(manifest.histories()),
+            .with(manifest.histories())
+            .from(manifest.origin()),
         records,
         apps);
   }
@@ -100,6 +102,17 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
    */
   public void requireRestorable(BackupManifest.Entry board) {
     requireFits(board, hasAppOf(board) ? imageOf(board) : imageOfCopy(board));
+  }
+
+  /** Returns the running hash that the board had at the cut. It needs no app. */
+  StateHash hashOf(BackupManifest.Entry board) {
+    return IntStream.range(1, board.records().size())
+        .mapToObj(page -> ArchiveRecords.pageIn(record(board, page)))
+        .flatMap(List::stream)
+        .filter(edit -> edit.seq() == board.seq())
+        .map(ArchiveRecords.Edit::hash)
+        .findFirst()
+        .orElseGet(() -> ArchiveRecords.copyIn(record(board, 0)).hash());
   }
 
   /** Rebuilds the board as a server will, and returns the heap that it needs there. */

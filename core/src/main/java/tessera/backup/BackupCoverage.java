@@ -8,44 +8,28 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.HistoryItem;
 import tessera.api.Request;
-import tessera.board.machine.BoardRefusals;
 
 /**
- * Judges whether a backup makes another one redundant: it must have every board of the other that
- * was not deleted, and every edit that has not expired. This compares the two archives, because a
- * cluster that has lost something may not know it.
+ * Judges whether a backup makes another one redundant. That takes proof: it is of the same cluster,
+ * has every board of the other in the same era and at least as far on, and has every edit that has
+ * not expired. This compares the two archives, because a cluster that has lost something may not
+ * know it. Running hashes can only disprove, since they can be made to collide.
  */
 public final class BackupCoverage {
   private final BackupArchive newer;
-  private final Map<String, Long> seqs;
-  private final Set<String> retired;
-  private final Predicate<String> isDeleted;
+  private final Map<String, BackupManifest.Entry> boards;
   private final long nowMillis;
 
-  /** The predicate is given retired names, among which are those of boards that may return. */
-  public BackupCoverage(BackupArchive newer, Predicate<String> isDeleted, long nowMillis) {
+  public BackupCoverage(BackupArchive newer, long nowMillis) {
     this.newer = newer;
-    this.seqs =
-        newer.manifest().boards().stream()
-            .collect(toMap(board -> board.spec().name(), BackupManifest.Entry::seq, Math::min));
-    this.retired = Set.copyOf(newer.manifest().retired());
-    this.isDeleted = isDeleted;
+    this.boards =
+        newer.manifest().boards().stream().collect(toMap(it -> it.spec().name(), it -> it));
     this.nowMillis = nowMillis;
-  }
-
-  /** Asks whether a board with a retired name was deleted, and not merely written off. */
-  public static void askIfDeleted(ClusterClient cluster, String board, Consumer<Boolean> done) {
-    cluster.ask(
-        new BackupRequest.Mark(board),
-        answer -> done.accept(BoardRefusals.saysDeleted(answer, board)));
   }
 
   public boolean isOfSameCluster(BackupArchive other) {
@@ -62,54 +46,71 @@ public final class BackupCoverage {
       return Optional.of("it is of another cluster");
     }
     return older.manifest().boards().stream()
-        .flatMap(board -> reasonToKeep(older, staying, board.spec().name(), board.seq()).stream())
+        .flatMap(board -> reasonToKeep(older, staying, board).stream())
         .findFirst();
   }
 
   private Optional<String> reasonToKeep(
-      BackupArchive older, Optional<BackupArchive> staying, String board, long olderSeq) {
-    Long seq = seqs.get(board);
-    if (seq == null) {
-      return retired.contains(board) && isDeleted.test(board)
-          ? Optional.empty()
-          : Optional.of("it has board " + board + ", which the new backup lacks");
+      BackupArchive older, Optional<BackupArchive> staying, BackupManifest.Entry was) {
+    String board = was.spec().name();
+    BackupManifest.Entry is = boards.get(board);
+    Optional<BackupOrigin.Board> then = older.manifest().origin().onKnownBranch(board);
+    Optional<BackupOrigin.Board> now = newer.manifest().origin().onKnownBranch(board);
+    if (is == null) {
+      return Optional.of("it has board " + board + ", which the new backup lacks");
+    } else if (then.isEmpty() || now.isEmpty()) {
+      return Optional.of("the era of board " + board + " is not known for both backups");
+    } else if (!then.get().branch().equals(now.get().branch())) {
+      return Optional.of("it has board " + board + " in another era, and so may have lost edits");
+    } else if (is.seq() < was.seq()) {
+      return Optional.of("it has a later state of board " + board);
     }
-    return seq < olderSeq
-        ? Optional.of("it has a later state of board " + board)
-        : compareHistories(older, staying, board, olderSeq);
-  }
-
-  private Optional<String> compareHistories(
-      BackupArchive older, Optional<BackupArchive> staying, String board, long olderSeq) {
-    int days = newer.manifest().retainDays().getOrDefault(board, Request.Retention.MAX_DAYS);
-    long expiredMillis = nowMillis - Duration.ofDays(days).toMillis();
     var present = new Cursor(newer, board);
     Optional<Cursor> elsewhere = staying.map(archive -> new Cursor(archive, board));
-    long lastEdit = olderSeq;
+    Predicate<Event.Edit> hasExpired = expiry(older, board, then.get(), now.get());
     for (var past = new Cursor(older, board); past.item != null; past.advance()) {
-      HistoryItem item = past.item;
-      if (item instanceof HistoryItem.Jump && item.last() == olderSeq) {
-        lastEdit = item.after();
-      } else if (item instanceof HistoryItem.Applied applied
-          && applied.edit().timeMillis() > expiredMillis
-          && !isSame(applied.edit(), present.advanceTo(item.last()))
-          && elsewhere.filter(it -> isSame(applied.edit(), it.advanceTo(item.last()))).isEmpty()) {
-        return Optional.of(lacking(item.last(), board));
+      if (past.item instanceof HistoryItem.Applied applied
+          && !isSame(applied.edit(), present.advanceTo(applied.last()))
+          && !hasExpired.test(applied.edit())
+          && elsewhere
+              .filter(it -> isSame(applied.edit(), it.advanceTo(applied.last())))
+              .isEmpty()) {
+        return Optional.of(lacking(applied.last(), board));
       }
     }
-    // An accepted loss takes edits out of the state too, and those never expire.
-    return present.advanceTo(lastEdit) instanceof HistoryItem.Jump jump
-            && jump.after() < lastEdit
-            && lastEdit < jump.last()
-        ? Optional.of(lacking(lastEdit, board))
+    boolean differs =
+        is.seq() == was.seq()
+            ? !newer.hashOf(is).equals(older.hashOf(was))
+            : present.advanceTo(was.seq()) instanceof HistoryItem.Applied last
+                && last.last() == was.seq()
+                && !last.edit().hash().equals(older.hashOf(was));
+    return differs
+        ? Optional.of("it has another state of board " + board + " at seq " + was.seq())
         : Optional.empty();
+  }
+
+  /**
+   * An age counts only if this machine's clock and the servers' agree on it. An edit's own time may
+   * be absent or wrong, so it counts only if the cluster has let the edit go too.
+   */
+  private Predicate<Event.Edit> expiry(
+      BackupArchive older, String board, BackupOrigin.Board then, BackupOrigin.Board now) {
+    Duration retention = Duration.ofDays(Math.max(daysOf(older, board), daysOf(newer, board)));
+    long horizon = Math.min(nowMillis, now.timeMillis()) - retention.toMillis();
+    boolean hasAllThatIsLeft = newer.manifest().historyOf(board).isWhole();
+    return edit ->
+        edit.timeMillis() <= horizon
+            && (then.timeMillis() <= horizon || (hasAllThatIsLeft && edit.timeMillis() > 0));
+  }
+
+  private static int daysOf(BackupArchive archive, String board) {
+    return archive.manifest().retainDays().getOrDefault(board, Request.Retention.MAX_DAYS);
   }
 
   private static boolean isSame(Event.Edit edit, @Nullable HistoryItem item) {
     return item instanceof HistoryItem.Applied other
         && other.last() == edit.seq()
-        && other.edit().client().equals(edit.client())
-        && other.edit().n() == edit.n()
+        && other.edit().id().equals(edit.id())
         && Arrays.equals(other.edit().opsJson(), edit.opsJson());
   }
 

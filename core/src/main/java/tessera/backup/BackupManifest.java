@@ -33,7 +33,8 @@ public record BackupManifest(
     List<String> retired,
     Map<String, Integer> retainDays,
     Map<String, History> histories,
-    Map<String, String> missing) {
+    Map<String, String> missing,
+    BackupOrigin origin) {
   private static final int MAX_NAMED = 10;
 
   /**
@@ -112,11 +113,15 @@ public record BackupManifest(
 
   public BackupManifest(
       List<Entry> boards, long cluster, List<String> retired, Map<String, Integer> retainDays) {
-    this(boards, cluster, retired, retainDays, Map.of(), Map.of());
+    this(boards, cluster, retired, retainDays, Map.of(), Map.of(), BackupOrigin.UNKNOWN);
   }
 
   public BackupManifest with(Map<String, History> others) {
-    return new BackupManifest(boards, cluster, retired, retainDays, others, missing);
+    return new BackupManifest(boards, cluster, retired, retainDays, others, missing, origin);
+  }
+
+  public BackupManifest from(BackupOrigin other) {
+    return new BackupManifest(boards, cluster, retired, retainDays, histories, missing, other);
   }
 
   /**
@@ -131,7 +136,7 @@ public record BackupManifest(
     if (kept.isEmpty() && !all.isEmpty()) {
       throw new BackupException(all.firstEntry().getValue());
     }
-    return new BackupManifest(kept, cluster, retired, retainDays, histories, all);
+    return new BackupManifest(kept, cluster, retired, retainDays, histories, all, origin);
   }
 
   /** Counts the missing boards, and names the first few with their reasons. */
@@ -162,10 +167,11 @@ public record BackupManifest(
         in.remaining() > 0 ? in.list(Decoder::string) : List.of(),
         readMap(in, Decoder::int31),
         readMap(in, History::read),
-        readMap(in, Decoder::string));
+        readMap(in, Decoder::string),
+        in.remaining() > 0 ? BackupOrigin.read(in) : BackupOrigin.UNKNOWN);
   }
 
-  private static <T> Map<String, T> readMap(Decoder in, Function<Decoder, T> value) {
+  static <T> Map<String, T> readMap(Decoder in, Function<Decoder, T> value) {
     var map = new TreeMap<String, T>();
     if (in.remaining() > 0) {
       in.list(it -> Map.entry(it.string(), value.apply(it)))
@@ -174,7 +180,7 @@ public record BackupManifest(
     return map;
   }
 
-  private static <T> void writeMap(Map<String, T> map, BiConsumer<T, Encoder> value, Encoder out) {
+  static <T> void writeMap(Map<String, T> map, BiConsumer<T, Encoder> value, Encoder out) {
     out.list(
         new TreeMap<>(map).entrySet(),
         (it, to) -> value.accept(it.getValue(), to.string(it.getKey())));
@@ -197,6 +203,8 @@ public record BackupManifest(
     writeMap(histories, History::write, out);
     end = histories.isEmpty() ? end : out.size();
     writeMap(missing, (why, to) -> to.string(why), out);
-    return Arrays.copyOf(out.buffer(), missing.isEmpty() ? end : out.size());
+    end = missing.isEmpty() ? end : out.size();
+    origin.write(out);
+    return Arrays.copyOf(out.buffer(), origin.equals(BackupOrigin.UNKNOWN) ? end : out.size());
   }
 }

@@ -163,8 +163,18 @@ public final class BackupRequestHandler {
             .filter(copy -> copy.seq() == null || !copy.app().isEmpty())
             .filter(copy -> copy.board().compareTo(list.after()) > 0)
             .map(BackupRequestHandler::describe);
+    List<String> retired =
+        mirror
+            .directory()
+            .retiredAfter(list.after())
+            .limit(list.isOfRetired() ? BOARDS_PER_PAGE : 0)
+            .toList();
+    Stream<Answer.Listing.Entry> writtenOff =
+        retired.stream()
+            .filter(mirror.directory()::isWrittenOff)
+            .map(name -> new Answer.Listing.Entry(SalvagedBoard.specOf(name, ""), List.of()));
     return new Answer.Listing(
-        Stream.concat(boardsOf(list), kept)
+        (list.isOfRetired() ? writtenOff : Stream.concat(boardsOf(list), kept))
             .sorted(Comparator.comparing(entry -> entry.spec().name()))
             .limit(BOARDS_PER_PAGE)
             .toList(),
@@ -175,11 +185,7 @@ public final class BackupRequestHandler {
         appsEverywhere(),
         mirror.directory().cluster(),
         mirror.directory().isRestoring(),
-        mirror
-            .directory()
-            .retiredAfter(list.after())
-            .limit(list.isOfRetired() ? BOARDS_PER_PAGE : 0)
-            .toList());
+        retired);
   }
 
   private static Answer.Listing.Entry describe(Report.KeptCopy copy) {

@@ -8,6 +8,9 @@ import tessera.api.BackupRequest;
 
 /** Reads a cluster's whole list of boards, page by page. */
 final class BoardLister {
+  /** The names that no new board may take, and those of them whose boards may yet return. */
+  record Retired(List<String> names, List<String> writtenOff) {}
+
   private BoardLister() {}
 
   /** Lists every board that was founded before the call and not deleted before the answer. */
@@ -16,21 +19,22 @@ final class BoardLister {
   }
 
   /** Lists the name of every board that was deleted before the call. */
-  static void gatherRetired(ClusterClient cluster, Consumer<List<String>> done) {
-    gatherRetired(cluster, new ArrayList<>(), done);
+  static void gatherRetired(ClusterClient cluster, Consumer<Retired> done) {
+    gatherRetired(cluster, new Retired(new ArrayList<>(), new ArrayList<>()), done);
   }
 
-  private static void gatherRetired(
-      ClusterClient cluster, List<String> names, Consumer<List<String>> done) {
+  private static void gatherRetired(ClusterClient cluster, Retired found, Consumer<Retired> done) {
+    List<String> names = found.names();
     cluster.ask(
         new BackupRequest.ListBoards(names.isEmpty() ? "" : names.get(names.size() - 1), true),
         answer -> {
           var page = BackupException.expect(Answer.Listing.class, answer, "the directory");
           names.addAll(page.retired());
+          page.boards().forEach(board -> found.writtenOff().add(board.spec().name()));
           if (page.retired().size() < BackupRequestHandler.BOARDS_PER_PAGE) {
-            done.accept(names);
+            done.accept(found);
           } else {
-            gatherRetired(cluster, names, done);
+            gatherRetired(cluster, found, done);
           }
         });
   }

@@ -11,15 +11,19 @@ import tessera.api.Event;
 import tessera.api.HistoryGaps;
 import tessera.api.HistoryItem;
 import tessera.api.Report;
+import tessera.board.machine.BoardRefusals;
 import tessera.routing.RoutingRefusals;
 
 /** Saves one board's history up to its cut, a page at a time. No answer makes it fail a backup. */
 final class HistoryBackup {
+  /** A history that is not whole has left out nothing if the cluster itself lacks the rest. */
+  record Result(BackupManifest.History history, boolean hasLeftOut) {}
+
   private final ClusterClient cluster;
   private final String board;
   private final long cutSeq;
   private final ToIntFunction<byte[]> archive;
-  private final Consumer<BackupManifest.History> done;
+  private final Consumer<Result> done;
   private final List<Integer> records = new ArrayList<>();
 
   /** Whether the cluster may have edits that were passed over. */
@@ -33,7 +37,7 @@ final class HistoryBackup {
       String board,
       long cutSeq,
       ToIntFunction<byte[]> archive,
-      Consumer<BackupManifest.History> done) {
+      Consumer<Result> done) {
     this.cluster = cluster;
     this.board = board;
     this.cutSeq = cutSeq;
@@ -55,7 +59,7 @@ final class HistoryBackup {
             hasLoss |= HistoryGaps.isLoss(answer);
             onGap(seq, HistoryGaps.endOf(answer));
           } else {
-            finish(false);
+            onFailure(answer);
           }
         });
   }
@@ -143,7 +147,7 @@ final class HistoryBackup {
           } else if (answer instanceof Answer.Edits) {
             ifKept.run();
           } else {
-            finish(false);
+            onFailure(answer);
           }
         });
   }
@@ -158,11 +162,24 @@ final class HistoryBackup {
     records.add(archive.applyAsInt(HistoryRecords.of(items)));
   }
 
+  /** A board that was deleted after the cut, or has lost its name, serves no history any more. */
+  private void onFailure(Answer answer) {
+    boolean hasNone =
+        BoardRefusals.saysDeleted(answer, board) || answer.equals(BoardRefusals.displaced(board));
+    finish(false, !hasNone);
+  }
+
   private void finish(boolean isWhole) {
+    finish(isWhole, !isWhole || isInDoubt);
+  }
+
+  private void finish(boolean isWhole, boolean hasLeftOut) {
     if (isWhole || !records.isEmpty()) {
       append(List.of(new HistoryItem.End(cutSeq)));
     }
     done.accept(
-        new BackupManifest.History(List.copyOf(records), isWhole && !isInDoubt && !hasLoss));
+        new Result(
+            new BackupManifest.History(List.copyOf(records), isWhole && !isInDoubt && !hasLoss),
+            hasLeftOut));
   }
 }

@@ -153,7 +153,7 @@ public final class Restore {
     }
     boards().forEach(board -> BackupRequestHandler.requireApp(board.spec().app(), listing.apps()));
     if (begun.isEmpty()) {
-      BoardLister.gatherRetired(cluster, this::inspectRetired);
+      BoardLister.gatherRetired(cluster, retired -> inspectRetired(retired.names()));
     } else {
       BoundedTaskRunner.run(
           begun, width, (board, next) -> send(board, new byte[0], 0, next), () -> retireFrom(0));

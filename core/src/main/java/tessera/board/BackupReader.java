@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.app.State;
 import tessera.board.machine.BoardStateMachine;
@@ -45,6 +46,8 @@ public final class BackupReader {
       } else {
         reads.history(new Request.History(tail.board(), tail.after(), tail.count()), answer);
       }
+    } else if (export instanceof BackupRequest.Trace) {
+      reads.whenCurrent(answer, now -> now.accept(trace(board, jumps)));
     } else {
       reads.whenCurrent(
           answer,
@@ -122,6 +125,11 @@ public final class BackupReader {
       return state.toBackup(written);
     }
     return state.rebaseBytes() <= freeBytes ? state.toBackupInPlace(written) : null;
+  }
+
+  private static Answer trace(Board board, SeqJumps jumps) {
+    String branch = board.machine().era() + "@" + jumps.lastEnd();
+    return new Report.Provenance(jumps.lastEnd(), board.seq(), branch, board.agreedWallMillis());
   }
 
   private static Answer mark(Board board) {

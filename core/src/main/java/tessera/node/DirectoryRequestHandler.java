@@ -73,6 +73,8 @@ record DirectoryRequestHandler(
       backupHandler.enter(enter, deadlineNanos, answer);
     } else if (request instanceof BackupRequest.Retire retire) {
       backupHandler.retire(retire, deadlineNanos, answer);
+    } else if (request instanceof Command.ListServers) {
+      answer.accept(ClusterCheck.rollOf(mirror.directory()));
     } else if (request instanceof Command.Recall recall) {
       recall(recall.reminder(), deadlineNanos, answer);
     } else if (request instanceof Command.FindEra find) {
@@ -117,8 +119,6 @@ record DirectoryRequestHandler(
       }
     } else if (request instanceof Command.ListSites) {
       answer.accept(new Report.Sites(inspector.sites()));
-    } else if (request instanceof Command.ListServers) {
-      answer.accept(ClusterCheck.rollOf(mirror.directory()));
     } else if (request instanceof Command.ListRosters list) {
       answer.accept(inspector.rostersAfter(list.after()));
     } else {

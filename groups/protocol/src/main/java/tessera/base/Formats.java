@@ -109,6 +109,9 @@ public final class Formats {
   /** A restore can upload a board's history. */
   public static final int RESTORED_HISTORY = 12;
 
+  /** A board tells a backup its era and its tallies of moves, and a restore uploads those. */
+  public static final int BACKUP_PROVENANCE = 13;
+
   /** A yes of {@code ok-to-stop} is made known to the directory's members. */
   public static final int STOP_CLAIMS = 12;
 

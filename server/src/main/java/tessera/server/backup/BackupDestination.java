@@ -18,6 +18,9 @@ public sealed interface BackupDestination {
 
   void publish(Path draft) throws IOException;
 
+  /** Makes what is here now outlast the next {@link #publish}. */
+  default void keepPresent() throws IOException {}
+
   /** Returns the place for a backup that lacks boards, which must not replace a whole one. */
   default BackupDestination ofIncomplete() {
     return this;
@@ -75,8 +78,12 @@ public sealed interface BackupDestination {
     }
 
     @Override
-    public void publish(Path draft) throws IOException {
+    public void keepPresent() throws IOException {
       ReplacedBackups.keep(file);
+    }
+
+    @Override
+    public void publish(Path draft) throws IOException {
       Files.move(draft, file, ATOMIC_MOVE);
       try (FileChannel entries = FileChannel.open(folder, READ)) {
         entries.force(true);

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -95,16 +94,6 @@ public final class BackupFile implements Closeable {
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
-    }
-  }
-
-  /** Returns whether the file may be a backup, as one that this user cannot read may. */
-  static boolean mayBeOne(Path path) throws IOException {
-    if (!Files.isReadable(path)) {
-      return !Files.notExists(path);
-    }
-    try (InputStream in = Files.newInputStream(path)) {
-      return Arrays.equals(in.readNBytes(MAGIC.length), MAGIC);
     }
   }
 

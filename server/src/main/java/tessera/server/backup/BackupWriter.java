@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.backup.ArchiveFormat;
 import tessera.backup.BackupManifest;
 import tessera.server.backup.BackupFile.Span;
@@ -30,6 +31,11 @@ public final class BackupWriter implements Closeable {
   private long end = BackupFile.HEADER_BYTES;
   private boolean isIncomplete;
   private long sparedBytes;
+
+  /** The file of the draft that this one continues, which is the only one that it may destroy. */
+  private @Nullable Object continuedKey;
+
+  private @Nullable Object key;
 
   public BackupWriter(Path target) throws IOException {
     this(BackupDestination.of(target));
@@ -55,6 +61,7 @@ public final class BackupWriter implements Closeable {
    */
   public BackupWriter continued() throws IOException {
     var next = new BackupWriter(destination);
+    next.continuedKey = key;
     next.sparedBytes = Math.min(SPARED_BYTES, next.draft.toFile().getUsableSpace() / 2);
     try {
       records.forEach(record -> next.append(record.readFrom(channel)));
@@ -102,8 +109,19 @@ public final class BackupWriter implements Closeable {
 
   /** Hands the finished draft to the destination, and returns its size. */
   public long publish() throws IOException {
+    key = ReplacedBackups.keyOf(draft);
+    if (!replacesContinuedDraft()) {
+      destination().keepPresent();
+    }
     destination().publish(draft);
     return channel.size();
+  }
+
+  private boolean replacesContinuedDraft() throws IOException {
+    return continuedKey != null
+        && destination() instanceof BackupDestination.RegularFile it
+        && Files.exists(it.file())
+        && continuedKey.equals(ReplacedBackups.keyOf(it.file()));
   }
 
   @Override

@@ -185,6 +185,8 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   private static boolean isOptional(BackupRequest request) {
     return request instanceof BackupRequest.Retain
         || request instanceof BackupRequest.ReadHistory
+        || request instanceof BackupRequest.ListServers
+        || request instanceof BackupRequest.Trace
         || request instanceof BackupRequest.LoadHistory;
   }
 

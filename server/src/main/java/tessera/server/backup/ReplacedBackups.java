@@ -54,9 +54,9 @@ public final class ReplacedBackups {
     this.coverage = coverage;
   }
 
-  /** Gives the file, if it is a backup, a second name that no other has. */
+  /** Gives the file a second name that no other has. Even a damaged backup may be the last one. */
   static void keep(Path file) throws IOException {
-    boolean isDone = !BackupFile.mayBeOne(file);
+    boolean isDone = Files.notExists(file) || Files.size(file) == 0;
     for (int number = 1; !isDone; number++) {
       String name = file.getFileName() + SUFFIX + (number == 1 ? "" : "." + number);
       isDone = keepAs(file.resolveSibling(name), file);
@@ -78,16 +78,14 @@ public final class ReplacedBackups {
   }
 
   /** Deletes those that the file makes redundant, and returns the others with the reasons. */
-  public static Map<String, String> prune(Path file, Predicate<String> isDeleted, long nowMillis)
-      throws IOException {
+  public static Map<String, String> prune(Path file, long nowMillis) throws IOException {
     List<Path> replaced = replacedBy(file);
     var kept = new TreeMap<String, String>();
     if (replaced.isEmpty()) {
       return kept;
     }
     Opened newest = Opened.open(file);
-    var pruning =
-        new ReplacedBackups(newest, new BackupCoverage(newest.archive(), isDeleted, nowMillis));
+    var pruning = new ReplacedBackups(newest, new BackupCoverage(newest.archive(), nowMillis));
     try {
       for (Path path : replaced) {
         pruning.dropIfCovered(path).ifPresent(reason -> kept.put(path.toString(), reason));
@@ -156,7 +154,7 @@ public final class ReplacedBackups {
     }
   }
 
-  private static @Nullable Object keyOf(Path path) throws IOException {
+  static @Nullable Object keyOf(Path path) throws IOException {
     return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 }

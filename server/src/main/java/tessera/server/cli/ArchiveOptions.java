@@ -2,6 +2,7 @@ package tessera.server.cli;
 
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Option;
@@ -13,6 +14,7 @@ import tools.jackson.databind.JsonNode;
 /** The options that set the concurrency and the timeout of a backup or a restore. */
 final class ArchiveOptions {
   private static final int MAX_WIDTH = 1_024;
+  private static final long POLL_MILLIS = 200;
 
   @Option(names = "--parallel", paramLabel = "N", description = "Boards asked at a time; 32.")
   int width = 32;
@@ -20,7 +22,7 @@ final class ArchiveOptions {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "How long to wait for a board that does not answer; 120.")
+      description = "How long to wait for a server or a board that does not answer; 120.")
   int waitSeconds = 120;
 
   // The history can be thousands of times the size of the states. This is off because history is
@@ -28,10 +30,6 @@ final class ArchiveOptions {
   // journal/decisions/history-in-backups.md.
   @Option(names = "--without-history", description = "Only the states, which is much faster.")
   boolean isWithoutHistory;
-
-  static Map<ServerId, URI> urlsOf(RemoteOptions remote) throws InterruptedException {
-    return urlsIn(remote.get("/v1/cluster"), remote);
-  }
 
   static Map<ServerId, URI> urlsIn(JsonNode cluster, RemoteOptions remote) {
     var urls = new TreeMap<ServerId, URI>();
@@ -45,11 +43,29 @@ final class ArchiveOptions {
     return Duration.ofSeconds(Math.max(0, waitSeconds));
   }
 
+  /** Returns a client that gives the server at {@code --url} as long to restart as a board gets. */
+  AdminClient admin(RemoteOptions remote) {
+    return new AdminClient(remote.url(), remote.token(), patience(), obstacle -> {});
+  }
+
+  /** Waits for a server with an empty disk to learn which cluster it is in. */
+  JsonNode describeCluster(RemoteOptions remote) throws InterruptedException {
+    Instant deadline = Instant.now().plus(patience());
+    for (AdminClient admin = admin(remote); ; Thread.sleep(POLL_MILLIS)) {
+      JsonNode cluster = admin.send("GET", "/v1/cluster", "").body();
+      if (!cluster.path("id").asString("").equals("0")) {
+        return cluster;
+      } else if (Instant.now().isAfter(deadline)) {
+        throw new StartupException("gave up waiting for " + remote.url() + " to join a cluster");
+      }
+    }
+  }
+
   HttpCluster connect(RemoteOptions remote) throws InterruptedException {
     if (width < 1 || width > MAX_WIDTH) {
       throw new StartupException("--parallel must be from 1 to " + MAX_WIDTH);
     }
-    JsonNode cluster = remote.get("/v1/cluster");
+    JsonNode cluster = describeCluster(remote);
     if (!cluster.has("id")) {
       throw new StartupException(
           "the cluster runs a release of disk format 7 or earlier; use that release's command");

@@ -2,12 +2,16 @@ package tessera.server.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -16,12 +20,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.app.App;
 import tessera.backup.Backup;
-import tessera.backup.BackupCoverage;
 import tessera.backup.BackupException;
 import tessera.backup.BackupManifest;
 import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupDestination;
 import tessera.server.backup.BackupFile;
+import tessera.server.backup.BackupLock;
 import tessera.server.backup.BackupWriter;
 import tessera.server.backup.HttpCluster;
 import tessera.server.backup.ReplacedBackups;
@@ -32,7 +36,8 @@ import tessera.server.runtime.StartupException;
     description = "Copies all boards into one file, as one cut, while edits go on.",
     footer = {
       "If some boards cannot be saved, it writes the others to FILE.incomplete, leaves",
-      "FILE as it is, and exits with 3."
+      "FILE as it is, and exits with 3. If it must leave out history unasked, it saves",
+      "the rest and exits with 1."
     },
     sortOptions = false)
 @SuppressWarnings("NullAway.Init")
@@ -40,7 +45,13 @@ public // picocli sets the fields.
 final class BackupCommand implements Callable<Integer> {
   static final int INCOMPLETE = 3;
 
-  private record Published(BackupManifest manifest, long bytes) {}
+  private static final int MAX_NAMED = 10;
+
+  /** Long enough for a short backup to end. A job that overruns its period should be noticed. */
+  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(10);
+
+  /** The failure says why history was left out unasked, if it was. */
+  private record Published(BackupManifest manifest, long bytes, Optional<String> failure) {}
 
   @Parameters(
       paramLabel = "FILE",
@@ -59,13 +70,19 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     List<App> apps = AppLoader.with(appJars);
-    try (var writer = new BackupWriter(file);
+    try (Closeable unused = BackupLock.of(BackupDestination.of(file), LOCK_PATIENCE);
+        var writer = new BackupWriter(file);
         HttpCluster cluster = options.connect(remote)) {
       var backup = new Backup(cluster, writer::append, options.width);
       BackupManifest states = finishChecked(cluster.await(backup::start), writer, apps);
       Published published = publish(states, backup, cluster, writer);
-      report(published, apps, writer.destination(), pruneReplaced(writer.destination(), cluster));
-      return states.missing().isEmpty() ? 0 : INCOMPLETE;
+      report(published, apps, writer.destination(), pruneReplaced(writer.destination()));
+      published.failure.ifPresent(
+          why ->
+              System.err.printf(
+                  "The states are saved, but %s. Give --without-history if they are enough.%n",
+                  why));
+      return !states.missing().isEmpty() ? INCOMPLETE : published.failure.isPresent() ? 1 : 0;
     } catch (BackupException e) {
       throw new StartupException("no backup was made: " + e.getMessage());
     } catch (IOException | UncheckedIOException e) {
@@ -100,30 +117,38 @@ final class BackupCommand implements Callable<Integer> {
     boolean isFile = writer.destination() instanceof BackupDestination.RegularFile;
     long bytes = isFile ? writer.publish() : 0;
     boolean isPublishing = false;
+    Optional<String> failure = Optional.empty();
     if (!options.isWithoutHistory) {
       try (BackupWriter longer = writer.continued()) {
         BackupManifest all =
             cluster.await(done -> backup.addHistories(states, longer::append, done));
         longer.finish(all).close();
         isPublishing = true;
-        return new Published(all, longer.publish());
+        return new Published(all, longer.publish(), describeLeftOut(backup.historyLeftOut()));
       } catch (IOException | UncheckedIOException e) {
         if (isPublishing) {
           throw e;
         }
-        System.err.println("The history is left out, because it cannot be written: " + e);
+        failure = Optional.of("the history cannot be written: " + e);
       }
     }
-    return new Published(states, isFile ? bytes : writer.publish());
+    return new Published(states, isFile ? bytes : writer.publish(), failure);
+  }
+
+  private static Optional<String> describeLeftOut(Set<String> boards) {
+    String some = boards.stream().limit(MAX_NAMED).collect(joining(", "));
+    return boards.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the servers did not hand over the whole history of %d boards, such as %s"
+                .formatted(boards.size(), some));
   }
 
   /** Returns the replaced files that stay, with the reasons. The backup is made by now. */
-  private static Map<String, String> pruneReplaced(
-      BackupDestination destination, HttpCluster cluster) {
+  private static Map<String, String> pruneReplaced(BackupDestination destination) {
     try {
       return destination instanceof BackupDestination.RegularFile it
-          ? ReplacedBackups.prune(
-              it.file(), board -> isDeleted(board, cluster), System.currentTimeMillis())
+          ? ReplacedBackups.prune(it.file(), System.currentTimeMillis())
           : Map.of();
     } catch (IOException | BackupException e) {
       System.err.println("The replaced backups stay, because they cannot be compared: " + e);
@@ -131,13 +156,23 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean isDeleted(String board, HttpCluster cluster) {
-    try {
-      return cluster.<Boolean>await(done -> BackupCoverage.askIfDeleted(cluster, board, done));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
+  /** Lists the boards that a backup lacks, with the reasons. */
+  static Map<String, String> missingFrom(BackupManifest manifest) {
+    var missing = new TreeMap<>(manifest.missing());
+    manifest
+        .origin()
+        .writtenOff()
+        .forEach(board -> missing.putIfAbsent(board, "it is written off"));
+    return missing;
+  }
+
+  /** An operator has given those boards up, so they make no backup incomplete. */
+  static String describeWrittenOff(BackupManifest manifest) {
+    List<String> boards = manifest.origin().writtenOff();
+    return boards.isEmpty()
+        ? ""
+        : " It is missing %d boards that were written off, such as %s."
+            .formatted(boards.size(), boards.stream().limit(MAX_NAMED).collect(joining(", ")));
   }
 
   private void report(
@@ -160,7 +195,7 @@ final class BackupCommand implements Callable<Integer> {
             .put("unchecked", unchecked)
             .put("bytes", bytes)
             .put("withoutHistory", withoutHistory)
-            .putPOJO("missing", manifest.missing())
+            .putPOJO("missing", missingFrom(manifest))
             .putPOJO("keptFiles", kept),
         "Backed up %d boards to %s, in %,d bytes.".formatted(boards, destination, bytes)
             + (unchecked == 0
@@ -174,6 +209,7 @@ final class BackupCommand implements Callable<Integer> {
             + (withoutHistory == 0
                 ? ""
                 : " " + withoutHistory + " lack some or all of their history.")
+            + describeWrittenOff(manifest)
             + (manifest.missing().isEmpty()
                 ? ""
                 : " The backup is INCOMPLETE, and " + manifest.describeMissing())

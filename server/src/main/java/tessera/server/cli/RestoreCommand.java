@@ -76,19 +76,20 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    var admin = new AdminClient(remote.url(), remote.token(), options.patience(), obstacle -> {});
     try (BackupFile backup = BackupFile.open(file)) {
       BackupArchive archive = select(backup.archive(AppLoader.with(appJars)));
       Restore.Rehearsal rehearsal = Restore.rehearse(archive);
       int lineage = ClusterId.lineageOf(archive.manifest().cluster());
       String begin = "/v1/init?restore=" + lineage;
-      admin.send(
-          "POST",
-          () -> keepsSeqs ? begin : begin + "&clock=" + System.currentTimeMillis(),
-          "",
-          Duration.ZERO);
+      options
+          .admin(remote)
+          .send(
+              "POST",
+              () -> keepsSeqs ? begin : begin + "&clock=" + System.currentTimeMillis(),
+              "",
+              Duration.ZERO);
       awaitServers();
-      report(restore(rehearsal, idOf(backup.id(), leftOut), admin), archive.manifest());
+      report(restore(rehearsal, idOf(backup.id(), leftOut)), archive.manifest());
       return 0;
     } catch (BackupException e) {
       throw new StartupException("nothing was restored: " + e.getMessage());
@@ -112,7 +113,7 @@ final class RestoreCommand implements Callable<Integer> {
     return backupId + 2 * names.getValue();
   }
 
-  private Restore.Summary restore(Restore.Rehearsal rehearsal, long id, AdminClient admin)
+  private Restore.Summary restore(Restore.Rehearsal rehearsal, long id)
       throws InterruptedException {
     OptionalLong firstSeq =
         keepsSeqs
@@ -122,10 +123,12 @@ final class RestoreCommand implements Callable<Integer> {
       Restore.Summary summary =
           cluster.await(
               done -> new Restore(cluster, rehearsal, id, firstSeq, options.width, done).start());
-      admin.send("POST", END, "");
+      options.admin(remote).send("POST", END, "");
       return summary;
     } catch (BackupException.UsedCluster e) {
-      admin.send("POST", END, ""); // The cluster would otherwise make no board ever again.
+      options
+          .admin(remote)
+          .send("POST", END, ""); // The cluster would otherwise make no board ever again.
       throw e;
     } catch (BackupException e) {
       throw new StartupException("the restore has stopped: " + e.getMessage());
@@ -140,7 +143,7 @@ final class RestoreCommand implements Callable<Integer> {
     Instant deadline = Instant.now().plus(options.patience());
     int wanted = Math.max(servers, FEWEST_SERVERS);
     for (int before = 0; ; ) {
-      int joined = ArchiveOptions.urlsOf(remote).size();
+      int joined = options.describeCluster(remote).path("servers").size();
       if (joined >= wanted && (servers > 0 || joined == before)) {
         return;
       } else if (joined < wanted && Instant.now().isAfter(deadline)) {

@@ -71,12 +71,21 @@ final class VerifyCommand implements Callable<Integer> {
       if (remote.json) {
         listStates(archive, json.putObject("states"));
       }
+      Map<String, String> missing = BackupCommand.missingFrom(archive.manifest());
+      if (!missing.isEmpty()) {
+        json.putPOJO("missing", missing);
+      }
       if (!archive.manifest().missing().isEmpty()) {
-        json.putPOJO("missing", archive.manifest().missing());
         remote.say(json, path + " is sound, but " + archive.manifest().describeMissing());
         return BackupCommand.INCOMPLETE;
       }
-      remote.say(json, path + " is whole, and each of its " + boards + " boards has its hash.");
+      remote.say(
+          json,
+          path
+              + " is whole, and each of its "
+              + boards
+              + " boards has its hash."
+              + BackupCommand.describeWrittenOff(archive.manifest()));
       return 0;
     }
   }

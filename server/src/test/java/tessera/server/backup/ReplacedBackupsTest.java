@@ -22,6 +22,7 @@ import tessera.api.HistoryItem;
 import tessera.app.StateHash;
 import tessera.backup.ArchiveRecords;
 import tessera.backup.BackupManifest;
+import tessera.backup.BackupOrigin;
 import tessera.backup.HistoryRecords;
 
 /** No backup destroys the last copy of anything, and none leaves a file that is redundant. */
@@ -31,6 +32,11 @@ final class ReplacedBackupsTest {
 
   @TempDir Path dir;
   private long cluster = 1;
+  private String branch = "first";
+  private int retainDays = RETAIN_DAYS;
+  private int serversDay;
+  private boolean isHistoryWhole = true;
+  private StateHash hash = StateHash.ZERO;
 
   @Test
   void aBackupThatHasEverythingLeavesNoOtherFile() throws IOException {
@@ -60,8 +66,54 @@ final class ReplacedBackupsTest {
       backUp(seq, edit(seq));
     }
 
-    assertThat(prune(RETAIN_DAYS - 1, false)).hasSize(2);
+    serversDay = RETAIN_DAYS + 1;
+    backUp(3, edit(3));
+
+    assertThat(prune(RETAIN_DAYS - 1)).hasSize(2);
     assertAllAreDropped(RETAIN_DAYS + 1);
+  }
+
+  @Test
+  void aFastClockOfTheCommandExpiresNothing() throws IOException {
+    byte[] whole = backUp(1, edit(1));
+    backUp(2, edit(2));
+
+    assertOnlyKept(whole, RETAIN_DAYS + 1, "edit 1 of board north");
+  }
+
+  @Test
+  void anOldTimeExpiresAnEditOnlyIfTheClusterHasLetItGo() throws IOException {
+    serversDay = RETAIN_DAYS + 1;
+    byte[] whole = backUp(1, edit(1));
+    isHistoryWhole = false;
+    backUp(2);
+    assertOnlyKept(whole, serversDay, "edit 1 of board north");
+
+    isHistoryWhole = true;
+    backUp(2, edit(2));
+    assertAllAreDropped(serversDay);
+  }
+
+  @Test
+  void anEditWithoutATimeIsAsYoungAsItsFile() throws IOException {
+    serversDay = RETAIN_DAYS + 1;
+    byte[] whole = backUp(1, edit(1, 0));
+    backUp(2, edit(2));
+    assertOnlyKept(whole, serversDay, "edit 1 of board north");
+
+    serversDay *= 2;
+    backUp(2, edit(2));
+    assertAllAreDropped(serversDay);
+  }
+
+  @Test
+  void aShorterRetentionExpiresNothingThatWasSavedUnderALongerOne() throws IOException {
+    byte[] whole = backUp(1, edit(1));
+    retainDays = 1;
+    serversDay = 2;
+    backUp(2, edit(2));
+
+    assertOnlyKept(whole, 2, "edit 1 of board north");
   }
 
   /** The servers keep ten edits, and one is made between two backups. */
@@ -72,14 +124,16 @@ final class ReplacedBackupsTest {
       var edits = LongStream.rangeClosed(seq - 9, seq).mapToObj(ReplacedBackupsTest::edit);
       made.add(backUp(seq, edits.toArray(HistoryItem[]::new)));
       Files.setLastModifiedTime(file(), FileTime.from(seq, HOURS));
-      prune(0, false);
+      prune(0);
     }
 
     var kept = new ArrayList<byte[]>();
-    for (String path : prune(0, false).keySet()) {
+    for (String path : prune(0).keySet()) {
       kept.add(Files.readAllBytes(Path.of(path)));
     }
     assertThat(kept).containsExactlyInAnyOrder(made.get(0), made.get(10), made.get(20));
+    serversDay = RETAIN_DAYS + 1;
+    backUp(35);
     assertAllAreDropped(RETAIN_DAYS + 1);
   }
 
@@ -90,11 +144,11 @@ final class ReplacedBackupsTest {
     backUp(1, edit(1));
     backUp(2, edit(2));
 
-    assertThat(prune(0, false)).hasSize(2);
+    assertThat(prune(0)).hasSize(2);
   }
 
   @Test
-  void aBoardThatIsWrittenOffStaysUntilItIsDeleted() throws IOException {
+  void aBoardThatIsWrittenOffOrDeletedStays() throws IOException {
     byte[] last = backUp(1, edit(1));
     try (var writer = new BackupWriter(file())) {
       writer.finish(new BackupManifest(List.of(), cluster, List.of("north"))).close();
@@ -102,17 +156,69 @@ final class ReplacedBackupsTest {
     }
 
     assertOnlyKept(last, RETAIN_DAYS + 1, "it has board north");
-    assertThat(prune(0, true)).isEmpty();
   }
 
   @Test
   void aStateWithEditsThatALossHasTakenNeverExpires() throws IOException {
     backUp(1);
     byte[] last = backUp(2);
-    backUp(100, edit(1), new HistoryItem.Jump(1, 100));
-    backUp(200, edit(1), new HistoryItem.Jump(1, 200));
+    prune(0);
+    branch = "second";
+    serversDay = RETAIN_DAYS + 1;
+    backUp(100);
+    backUp(200);
 
-    assertOnlyKept(last, RETAIN_DAYS + 1, "edit 2 of board north");
+    assertOnlyKept(last, RETAIN_DAYS + 1, "another era");
+  }
+
+  @Test
+  void aBackupWithoutErasStaysAndStandsInForNone() throws IOException {
+    backUp(1, edit(1));
+    branch = "";
+    backUp(1, edit(1));
+    backUp(1, edit(1));
+    assertThat(prune(0).values()).hasSize(2).allMatch(it -> it.contains("not known"));
+
+    branch = "first";
+    backUp(1, edit(1));
+    assertThat(prune(0).values()).hasSize(2).allMatch(it -> it.contains("not known"));
+  }
+
+  @Test
+  void aBackupWithoutErasLeavesNoDraftOfItsOwnBehind() throws IOException {
+    var manifest = new BackupManifest(List.of(), cluster);
+    try (var states = new BackupWriter(file())) {
+      states.finish(manifest).close();
+      states.publish();
+      try (BackupWriter longer = states.continued()) {
+        longer.finish(manifest).close();
+        longer.publish();
+      }
+    }
+
+    assertThat(dir.toFile().list()).containsExactly("nightly");
+  }
+
+  @Test
+  void anotherStateAtTheSameSeqStays() throws IOException {
+    hash = new StateHash(1, 1);
+    byte[] other = backUp(1);
+    hash = StateHash.ZERO;
+    backUp(1);
+    assertOnlyKept(other, 0, "another state");
+
+    backUp(2, edit(1), edit(2));
+    assertOnlyKept(other, 0, "another state");
+  }
+
+  @Test
+  void aBackupWithADamagedBeginningStays() throws IOException {
+    byte[] damaged = backUp(1);
+    damaged[0]++;
+    Files.write(file(), damaged);
+    backUp(1);
+
+    assertOnlyKept(damaged, 0, "damaged");
   }
 
   @Test
@@ -143,19 +249,19 @@ final class ReplacedBackupsTest {
   }
 
   private void assertOnlyKept(byte[] bytes, int day, String reason) throws IOException {
-    Map<String, String> kept = prune(day, false);
+    Map<String, String> kept = prune(day);
     assertThat(kept.values()).singleElement().asString().contains(reason);
     assertThat(Path.of(kept.keySet().iterator().next())).hasBinaryContent(bytes);
     assertThat(dir.toFile().list()).hasSize(2);
   }
 
   private void assertAllAreDropped(int day) throws IOException {
-    assertThat(prune(day, false)).isEmpty();
+    assertThat(prune(day)).isEmpty();
     assertThat(dir.toFile().list()).containsExactly("nightly");
   }
 
-  private Map<String, String> prune(int day, boolean isDeleted) throws IOException {
-    return ReplacedBackups.prune(file(), board -> isDeleted, Duration.ofDays(day).toMillis());
+  private Map<String, String> prune(int day) throws IOException {
+    return ReplacedBackups.prune(file(), Duration.ofDays(day).toMillis());
   }
 
   private Path file() {
@@ -163,25 +269,30 @@ final class ReplacedBackupsTest {
   }
 
   private static HistoryItem edit(long seq) {
+    return edit(seq, seq);
+  }
+
+  private static HistoryItem edit(long seq, long millis) {
     return new HistoryItem.Applied(
-        new Event.Edit("north", seq, StateHash.ZERO, 1, "s", "c", seq, JSON, List.of(), seq));
+        new Event.Edit("north", seq, StateHash.ZERO, 1, "s", "c", seq, JSON, List.of(), millis));
   }
 
   private byte[] backUp(long seq, HistoryItem... history) throws IOException {
     try (var writer = new BackupWriter(file())) {
-      var copy = new Event.Snapshot("north", seq, StateHash.ZERO, 1, JSON, List.of());
+      var copy = new Event.Snapshot("north", seq, hash, 1, JSON, List.of());
       var board =
           new BackupManifest.Entry(
               new BoardSpec("north", "json", 3, "", List.of(), ""),
               seq,
               new DedupWatermarks(0, List.of(), List.of()),
               List.of(writer.append(ArchiveRecords.ofCopy(copy))));
+      var origin = new BackupOrigin.Board(branch, Duration.ofDays(serversDay).toMillis());
       var pages = List.of(writer.append(HistoryRecords.of(List.of(history))));
       var manifest =
-          new BackupManifest(List.of(board), cluster, List.of(), Map.of("north", RETAIN_DAYS));
-      writer
-          .finish(manifest.with(Map.of("north", new BackupManifest.History(pages, true))))
-          .close();
+          new BackupManifest(List.of(board), cluster, List.of(), Map.of("north", retainDays))
+              .with(Map.of("north", new BackupManifest.History(pages, isHistoryWhole)))
+              .from(new BackupOrigin(List.of(), List.of(), Map.of("north", origin)));
+      writer.finish(manifest).close();
       writer.publish();
     }
     return Files.readAllBytes(file());

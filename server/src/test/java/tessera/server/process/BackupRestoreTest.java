@@ -141,6 +141,29 @@ class BackupRestoreTest {
     }
   }
 
+  @Test
+  void aBackupWaitsForItsServerAndNoOtherOvertakesItMeanwhile(@TempDir Path dir) throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("backups"));
+    String file = folder.resolve("fleet.backup").toString();
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      cluster.found();
+      assertThat(cluster.server("s1").http.insist("PUT", "/v1/boards/b0", SETTINGS).code())
+          .isIn(200, 201);
+      succeed(run(cluster, "backup", file));
+      cluster.server("s1").kill();
+      LaunchedProcess first = run(cluster, "backup", file);
+      Await.until("it has begun", () -> folder.toFile().list().length == 3);
+
+      LaunchedProcess second = run(cluster, "backup", file);
+
+      assertThat(second.exitCode()).isOne();
+      assertThat(second.err()).contains("another backup");
+      cluster.server("s1").start();
+      succeed(first);
+      assertThat(folder.toFile().list()).containsExactly("fleet.backup");
+    }
+  }
+
   private static String historiesOn(Http http) throws Exception {
     var pages = new StringBuilder();
     for (int board = 0; board < BOARDS; board++) {

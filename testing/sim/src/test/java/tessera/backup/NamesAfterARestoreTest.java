@@ -64,7 +64,7 @@ class NamesAfterARestoreTest {
             BackupManifest.fromBytes(manifest.toBytes()), saved.records(), saved.apps()));
 
     var listed = new ArrayList<String>();
-    BoardLister.gatherRetired(new SimulatedOperator(fresh, 1), listed::addAll);
+    BoardLister.gatherRetired(new SimulatedOperator(fresh, 1), it -> listed.addAll(it.names()));
     fresh.runUntil(() -> !listed.isEmpty());
     assertThat(listed).isEqualTo(names);
   }

@@ -41,6 +41,7 @@ final class RestoredHistoryTest {
 
   private SimulatedFleet fleet = SimulatedFleet.withSeed(3, FleetLayout.of(3).withSmallSettings());
   private final List<Event.Edit> past = live();
+  private Set<String> leftOut = Set.of();
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -83,6 +84,7 @@ final class RestoredHistoryTest {
     assertThat(((Report.Fleet) ask(new Command.Status())).lostHistory())
         .containsExactly(new Report.Gap("north", 51, 70));
     assertThat(backUp(UnaryOperator.identity()).manifest().boardsWithoutHistory()).isOne();
+    assertThat(leftOut).as("the cluster itself lacks the rest").isEmpty();
   }
 
   @ParameterizedTest
@@ -150,6 +152,7 @@ final class RestoredHistoryTest {
                             ? unused -> then.accept(new Answer.Unknown("late"))
                             : then));
 
+    assertThat(leftOut).containsExactly("north");
     assertThat(restore(archive, true).withoutHistory()).isOne();
     assertThat(editAsNewClient("next"))
         .isEqualTo(new Answer.Confirmed(Map.of("north", EDITS + 1L)));
@@ -312,6 +315,7 @@ final class RestoredHistoryTest {
     var backup = new Backup(filter.apply(this::askAsCommand), file, 2);
     backup.start(states -> backup.addHistories(states, file, made::add));
     fleet.runUntil(() -> !made.isEmpty());
+    leftOut = backup.historyLeftOut();
     var manifest = BackupManifest.fromBytes(made.get(0).toBytes());
     return new BackupArchive(manifest, records::get, List.of(new BerthPlanApp()));
   }

@@ -86,7 +86,8 @@ public final class CommandParser {
       BackupRequest request = BackupRequest.read(new Decoder(body));
       if (request instanceof BackupRequest.Retire retire) {
         retire.names().forEach(RequestValidator::boardId);
-      } else if (!(request instanceof BackupRequest.ListBoards)) {
+      } else if (!(request instanceof BackupRequest.ListBoards
+          || request instanceof BackupRequest.ListServers)) {
         RequestValidator.boardId(request.board());
       }
       return request;

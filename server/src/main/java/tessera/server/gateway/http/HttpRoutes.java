@@ -418,6 +418,7 @@ public final class HttpRoutes {
               : asked;
       changesNothing =
           request instanceof BackupRequest.ListBoards
+              || request instanceof BackupRequest.ListServers
               || request instanceof BackupRequest.ReadHistory
               || request instanceof BackupRequest.Export
               || (request instanceof BackupRequest.Retain retain && retain.days() == 0);

@@ -1,0 +1,53 @@
+package tessera.backup;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.base.Address;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+
+/**
+ * What a backup records about where its boards come from. Files of earlier releases have none of
+ * it.
+ *
+ * @param servers the addresses of the cluster's servers, which a restore asks whether they still
+ *     run
+ * @param writtenOff the boards that had no copy left, and may have returned since
+ * @param boards lacks those whose servers could not tell
+ */
+public record BackupOrigin(
+    List<Address> servers, List<String> writtenOff, Map<String, Board> boards) {
+  public static final BackupOrigin UNKNOWN = new BackupOrigin(List.of(), List.of(), Map.of());
+
+  /**
+   * Where one board's saved state comes from.
+   *
+   * @param branch as in a {@link tessera.api.Report.Provenance}, or empty if the board had a loss
+   *     while it was saved
+   * @param timeMillis the time by the board's servers, or 0 if its history never expires
+   */
+  public record Board(String branch, long timeMillis) {
+    private static Board read(Decoder in) {
+      return new Board(in.string(), in.number());
+    }
+
+    private void write(Encoder out) {
+      out.string(branch).number(timeMillis);
+    }
+  }
+
+  Optional<Board> onKnownBranch(String board) {
+    return Optional.ofNullable(boards.get(board)).filter(it -> !it.branch().isEmpty());
+  }
+
+  static BackupOrigin read(Decoder in) {
+    return new BackupOrigin(
+        in.list(Address::read), in.list(Decoder::string), BackupManifest.readMap(in, Board::read));
+  }
+
+  void write(Encoder out) {
+    out.list(servers, Address::write).list(writtenOff, (name, to) -> to.string(name));
+    BackupManifest.writeMap(boards, Board::write, out);
+  }
+}
