@@ -41,7 +41,9 @@ test("a board without its majority is listed with whom it waits for", async ({ o
 
   await page.getByLabel("Pause s4").click();
   await page.getByLabel("Cut off s5").click();
-  await expect(trouble).toHaveText(`${board}waits for s4, s5No majority`);
+  await expect(trouble).toHaveText(
+    new RegExp(`^${board}s\\d can’t reach s4, s5\\..*Out of reach$`),
+  );
 
   await page.getByLabel("Resume s4").click();
   await page.getByLabel("Heal s5").click();

@@ -10,14 +10,14 @@ export interface Age {
 }
 
 /** The age of a polled report. It keeps growing while no answer comes. */
-export function useAge(askedAt: number | undefined, pollMs: number): Age {
+export function useAge(askedAt: number | undefined, pollMs: number, hasFailed: boolean): Age {
   const [, tick] = useState(0);
   useEffect(() => {
     const timer = setInterval(() => tick((ticks) => ticks + 1), 500);
     return () => clearInterval(timer);
   }, []);
   const ms = askedAt === undefined ? 0 : performance.now() - askedAt;
-  return { seconds: Math.floor(ms / 1000), overdue: ms > pollMs + ANSWER_MS };
+  return { seconds: Math.floor(ms / 1000), overdue: hasFailed || ms > pollMs + ANSWER_MS };
 }
 
 export function ago({ seconds }: Age): string {

@@ -26,8 +26,8 @@ const STATUSES: Record<string, [label: string, tone: string]> = {
 /** Shows one board's group, as its replicas report it. */
 export function BoardCard({ id, route, source, pollMs, onSearch }: Props) {
   const ask = useMemo(() => (id === undefined ? undefined : () => source.board(id)), [source, id]);
-  const { value: report, problem, askedAt } = usePolled(ask, pollMs);
-  const age = useAge(askedAt, pollMs);
+  const { value: report, problem, status, askedAt } = usePolled(ask, pollMs);
+  const age = useAge(askedAt, pollMs, problem !== undefined);
   return (
     <section className="card group" aria-label="Board">
       <header>
@@ -35,15 +35,22 @@ export function BoardCard({ id, route, source, pollMs, onSearch }: Props) {
           <h2>{id === undefined ? "Look at a board" : titleOf(id)}</h2>
           <ChevronsUpDown size={15} />
         </button>
-        {age.overdue && <AgePill age={age} />}
-        {id && id !== DIRECTORY && <a href={hrefOf({ ...route, page: "plan" })}>Open the plan</a>}
+        {age.overdue && !problem && <AgePill age={age} />}
+        {id && id !== DIRECTORY && status !== 404 && (
+          <a href={hrefOf({ ...route, page: "plan" })}>Open the plan</a>
+        )}
       </header>
-      {report ? (
-        <Replicas report={report} />
+      {problem ? (
+        <p className="notice warn">
+          {status === 404
+            ? "There is no such board. It may have been deleted."
+            : `Its replicas can’t be asked now: ${problem}`}
+        </p>
+      ) : report ? (
+        <Replicas report={report} isOld={age.overdue} />
       ) : (
         <p className="quiet">
-          {problem ??
-            (id ? "Asking its replicas…" : "Choose one to see its view and its replicas.")}
+          {id ? "Asking its replicas…" : "Choose one to see its view and its replicas."}
         </p>
       )}
     </section>
@@ -52,16 +59,26 @@ export function BoardCard({ id, route, source, pollMs, onSearch }: Props) {
 
 function Replicas({
   report: { entry, view, sequencer, replicas, silent },
+  isOld,
 }: {
   report: BoardReport;
+  isOld: boolean;
 }) {
   const servers = [
     ...new Set([...entry.roster, ...replicas.map(({ server }) => server), ...silent]),
   ].sort();
   const furthest = Math.max(0, ...replicas.map(({ seq }) => seq));
   const members = replicas.filter(({ status }) => status === "member").length;
+  const unheard = entry.roster.filter((server) => silent.includes(server));
+  const mayWork = 2 * unheard.length > entry.roster.length;
   return (
     <>
+      {mayWork && (
+        <p className="notice warn">
+          This is one side’s view. The board may be working on {unheard.join(", ")}, which did not
+          answer.
+        </p>
+      )}
       <dl>
         <div>
           <dt>View</dt>
@@ -69,13 +86,11 @@ function Replicas({
         </div>
         <div>
           <dt>Token holder</dt>
-          <dd data-testid="token-holder">{sequencer ?? "None"}</dd>
+          <dd data-testid="token-holder">{sequencer ?? (mayWork ? "Unknown" : "None")}</dd>
         </div>
         <div>
           <dt>At work</dt>
-          <dd>
-            {members} of {entry.roster.length}
-          </dd>
+          <dd>{mayWork ? "Unknown" : `${members} of ${entry.roster.length}`}</dd>
         </div>
       </dl>
       <table>
@@ -95,7 +110,8 @@ function Replicas({
               : [silent.includes(server) ? "Silent" : "No copy yet", ""];
             // Only copies at one seq can be compared. On a busy board they are asked a few edits apart.
             const twins = replicas.filter(
-              (other) => other !== replica && other.seq === replica?.seq,
+              (other) =>
+                other !== replica && other.hash && replica?.hash && other.seq === replica.seq,
             );
             const agrees = twins.every(({ hash }) => hash === replica?.hash);
             return (
@@ -107,7 +123,9 @@ function Replicas({
                   )}
                 </th>
                 <td>
-                  <span className={`pill dot ${tone}`}>{label}</span>
+                  <span className={`pill dot ${isOld && tone === "good" ? "" : tone}`}>
+                    {label}
+                  </span>
                 </td>
                 <td className="number">
                   {replica && replica.seq < furthest && (
@@ -115,8 +133,8 @@ function Replicas({
                   )}
                   {replica ? whole(replica.seq) : "–"}
                 </td>
-                <td className="hash" title={replica?.hash}>
-                  <code>{replica?.hash.slice(0, 8) ?? "–"}</code>
+                <td className="hash" title={replica?.hash ?? undefined}>
+                  <code>{replica?.hash?.slice(0, 8) ?? "–"}</code>
                   {twins.length > 0 &&
                     (agrees ? (
                       <Check size={14} className="good" aria-label="agrees" />

@@ -21,11 +21,13 @@ export function ServerMap({ rows, lit, metric, onPick }: Props) {
       <div className="zones">
         {zones.map(([zone, members]) => {
           const missing = members.filter((row) => row.health !== "up").length;
+          const slow = members.filter((row) => row.isSlow).length;
           return (
             <div key={zone}>
               <h3>
                 {zone} <small>{count(members.length, "server")}</small>
                 {missing > 0 && <small className="bad">{missing} missing</small>}
+                {slow > 0 && <small className="warn">{slow} slow</small>}
               </h3>
               <div className="tiles">
                 {members.map((row) => {

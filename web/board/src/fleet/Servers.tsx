@@ -11,7 +11,14 @@ const MAX_ROWS = 12;
 
 const { compare } = new Intl.Collator("en", { numeric: true });
 
-export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster | undefined }) {
+interface Props {
+  readonly rows: readonly Row[];
+  readonly dev: DevCluster | undefined;
+  /** The rows are from a report that should have been renewed by now. */
+  readonly isOld?: boolean;
+}
+
+export function Servers({ rows, dev, isOld = false }: Props) {
   const [metric, setMetric] = useState<Metric>("load");
   const [filter, setFilter] = useState("");
   const [everything, setEverything] = useState(false);
@@ -23,12 +30,13 @@ export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster |
     exact.length > 0
       ? exact
       : byName.filter((row) =>
-          `${row.name} ${row.zone} ${row.address} ${row.health} ${row.state}`
+          `${row.name} ${row.zone} ${row.address} ${row.health} ${row.state} ${row.isSlow ? "slow" : ""}`
             .toLowerCase()
             .includes(words),
         );
+  const rankOf = (row: Row) => (row[metric] === undefined ? 2 : row.isSlow ? 1 : 0);
   const worstFirst = (a: Row, b: Row) =>
-    (b[metric] ?? Number.MAX_VALUE) - (a[metric] ?? Number.MAX_VALUE);
+    rankOf(b) - rankOf(a) || (b[metric] ?? 0) - (a[metric] ?? 0);
   const ordered = isLarge ? found.toSorted(worstFirst) : found;
   const shown = everything ? ordered : ordered.slice(0, MAX_ROWS);
   const busiest = Math.max(1, ...rows.map(({ load }) => load ?? 0));
@@ -88,7 +96,7 @@ export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster |
           <tbody>
             {shown.map((row) => {
               const process = dev?.servers.find(({ name }) => name === row.name);
-              const [state, tone] = stateOf(row, process);
+              const [state, tone] = stateOf(row, process, isOld);
               return (
                 <tr key={row.name}>
                   <th scope="row" title={row.address}>
@@ -123,8 +131,8 @@ export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster |
       {isLarge && (
         <footer>
           <span>
-            {whole(shown.length)} of {count(found.length, "server")}: the silent first, then by{" "}
-            {METRICS[metric].label.toLowerCase()}
+            {whole(shown.length)} of {count(found.length, "server")}: the silent and the slow first,
+            then by {METRICS[metric].label.toLowerCase()}
           </span>
           {found.length > MAX_ROWS && (
             <button type="button" className="link" onClick={() => setEverything(!everything)}>
@@ -139,12 +147,17 @@ export function Servers({ rows, dev }: { rows: readonly Row[]; dev: DevCluster |
 }
 
 /** A fault injected by the dev controls takes precedence over what the other servers observe. */
-function stateOf({ health, state }: Row, dev: DevServer | undefined): [string, tone: string] {
+function stateOf(
+  { health, state, isSlow }: Row,
+  dev: DevServer | undefined,
+  isOld: boolean,
+): [string, tone: string] {
   if (dev?.process === "killed") return ["Killed", "bad"];
   if (dev?.process === "paused") return ["Paused", "warn"];
   if (dev?.cutOff) return ["Cut off", "warn"];
   if (health !== "up") return health === "down" && !dev ? ["Down", "bad"] : ["Silent", "warn"];
-  return state === "active"
-    ? ["Up", "good"]
-    : [state.replace(/^./, (letter) => letter.toUpperCase()), ""];
+  const label = state.replace(/^./, (letter) => letter.toUpperCase());
+  if (isSlow) return [state === "active" ? "Slow" : `${label}, slow`, "warn"];
+  if (state !== "active") return [label, ""];
+  return isOld ? ["Was up", ""] : ["Up", "good"];
 }

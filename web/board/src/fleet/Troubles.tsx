@@ -2,50 +2,72 @@ import { CircleCheck } from "lucide-react";
 import { hrefOf, type Route } from "../shell/route.ts";
 import { count } from "../shell/widgets.tsx";
 import { type Age, ago } from "./Age.tsx";
-import { DIRECTORY, type FleetStatus, type KeptCopy, type Trouble } from "./reports.ts";
+import { DIRECTORY, type FleetStatus, type KeptCopy } from "./reports.ts";
 import { whole } from "./trend.ts";
 
 const MAX_LISTED = 100;
 
-export function Troubles(props: { troubles: readonly Trouble[]; age: Age; route: Route }) {
-  const { troubles, age, route } = props;
+export function Troubles(props: { status: FleetStatus; age: Age; route: Route }) {
+  const { status, age, route } = props;
+  const { troubles, slowBoards = [], gatheredBy } = status;
+  const listed = [
+    ...troubles.map(({ board, problem, waitingFor, mayWorkOn }) =>
+      mayWorkOn
+        ? {
+            board,
+            label: "Out of reach",
+            tone: "warn",
+            detail: `${gatheredBy} can’t reach ${mayWorkOn.join(", ")}. It may be working there, or they may be down.`,
+          }
+        : {
+            board,
+            label: LABELS[problem] ?? problem,
+            tone: problem === "no_majority" ? "bad" : "warn",
+            detail: waitingFor.length > 0 && `waits for ${waitingFor.join(", ")}`,
+          },
+    ),
+    ...slowBoards.map(({ board, servers }) => ({
+      board,
+      label: "Slow",
+      tone: "warn",
+      detail: `slowed by ${servers.join(", ")}`,
+    })),
+  ];
+  const worst = listed.some(({ tone }) => tone === "bad") ? "bad" : "warn";
   return (
     <section className="card" aria-label="Boards in trouble">
       <header>
         <h2>Boards in trouble</h2>
-        {troubles.length > 0 && <span className="pill bad">{whole(troubles.length)}</span>}
+        {listed.length > 0 && <span className={`pill ${worst}`}>{whole(listed.length)}</span>}
       </header>
-      {troubles.length === 0 && age.overdue ? (
+      {listed.length === 0 && age.overdue ? (
         <p className="quiet">There were none {ago(age)}. A newer report is overdue.</p>
-      ) : troubles.length === 0 ? (
+      ) : listed.length === 0 ? (
         <p className="quiet">
           <CircleCheck size={16} className="good" /> None. Every board has its majority.
         </p>
       ) : (
         <ul className="list">
-          {troubles.slice(0, MAX_LISTED).map(({ board, problem, waitingFor }) => (
-            <li key={`${board} ${problem}`}>
+          {listed.slice(0, MAX_LISTED).map(({ board, label, tone, detail }) => (
+            <li key={`${board} ${label}`}>
               <span>
                 <a href={hrefOf({ ...route, boards: [board] })}>
                   {board === DIRECTORY ? "The fleet’s directory" : board}
                 </a>
-                {waitingFor.length > 0 && <small>waits for {waitingFor.join(", ")}</small>}
+                {detail && <small>{detail}</small>}
               </span>
-              {problem === "no_majority" ? (
-                <span className="pill bad">No majority</span>
-              ) : (
-                <span className="pill warn">{WARNINGS[problem]}</span>
-              )}
+              <span className={`pill ${tone}`}>{label}</span>
             </li>
           ))}
-          {troubles.length > MAX_LISTED && <li>and {whole(troubles.length - MAX_LISTED)} more</li>}
+          {listed.length > MAX_LISTED && <li>and {whole(listed.length - MAX_LISTED)} more</li>}
         </ul>
       )}
     </section>
   );
 }
 
-const WARNINGS = {
+const LABELS = {
+  no_majority: "No majority",
   in_doubt: "In doubt",
   short_of_memory: "Short of memory",
   no_room: "No room on disk",

@@ -1,12 +1,16 @@
 /** The fleet reports of docs/api.md, and the choice of the server to ask for them. */
 
-import { jsonOf } from "../shell/http.ts";
+import { HttpError, jsonOf } from "../shell/http.ts";
 
 export interface FleetStatus {
   readonly gatheredBy: string;
   readonly boards: number;
   readonly servers: readonly ServerStatus[];
   readonly silent: readonly string[];
+  /** Servers that answered, but have lately stood still or fallen behind. An older build omits both lists. */
+  readonly slow?: readonly string[];
+  /** Boards that work, but wait for those servers. */
+  readonly slowBoards?: readonly { board: string; servers: readonly string[] }[];
   readonly troubles: readonly Trouble[];
   readonly changes: readonly { kind: string; subject: string; replicasLeft: number }[];
   readonly repairPaused: boolean;
@@ -43,13 +47,20 @@ export interface Trouble {
   readonly problem: "no_majority" | "in_doubt" | "short_of_memory" | "no_room" | "supplanted";
   /** Servers, or for a board in doubt, other boards. */
   readonly waitingFor: readonly string[];
+  /** A majority of the board that did not answer. The board may be working there, behind a cut. */
+  readonly mayWorkOn?: readonly string[];
 }
 
 export interface BoardReport {
   readonly entry: { readonly roster: readonly string[] };
   readonly view: number;
   readonly sequencer: string | null;
-  readonly replicas: readonly { server: string; status: string; seq: number; hash: string }[];
+  readonly replicas: readonly {
+    server: string;
+    status: string;
+    seq: number;
+    hash: string | null;
+  }[];
   readonly silent: readonly string[];
 }
 
@@ -81,8 +92,12 @@ export class ReportSource {
 
   readonly status = async (): Promise<FleetStatus> => {
     const heard: { url: string; status: FleetStatus }[] = [];
+    const refusals: HttpError[] = [];
     const askFor = async (url: string) => {
-      const status = await this.#get<FleetStatus>(url, "/v1/status");
+      const status = await this.#get<FleetStatus>(url, "/v1/status").catch((failure) => {
+        if (failure instanceof HttpError) refusals.push(failure);
+        throw failure;
+      });
       heard.push({ url, status });
       if (isMinority(status)) throw new Error("a minority");
     };
@@ -91,7 +106,9 @@ export class ReportSource {
       .catch(() => Promise.any(others.map(askFor)))
       .catch(() => {});
     const [best] = heard.sort((a, b) => answering(b.status) - answering(a.status));
-    if (best === undefined) throw new Error("No server answers.");
+    // A refusal of the token says more than a server that is not ready.
+    const [refusal] = refusals.sort((a, b) => a.status - b.status);
+    if (best === undefined) throw refusal ?? new Error("No server answers.");
     this.#url = best.url;
     return best.status;
   };

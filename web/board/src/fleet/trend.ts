@@ -43,6 +43,7 @@ export const sum = (numbers: Iterable<number>) => [...numbers].reduce((a, b) => 
 /** A server with the figures that the page shows. They are undefined if it did not answer. */
 export interface Row extends Omit<ServerStatus, "replicas"> {
   readonly replicas?: number;
+  readonly isSlow?: boolean;
   readonly load?: number | undefined;
   readonly p99?: number | undefined;
   /** In the last minute. */
@@ -53,6 +54,7 @@ export function rowsOf(status: FleetStatus, trend: readonly Sample[]): Row[] {
   const recent = trend.filter(({ at }) => at > (trend.at(-1)?.at ?? 0) - RECENT_MS);
   return status.servers.map((server) => ({
     ...server,
+    isSlow: status.slow?.includes(server.name) ?? false,
     load: server.vitals?.editsPerSecond,
     p99: server.vitals?.p99Micros,
     views: server.vitals

@@ -92,6 +92,8 @@ export interface Polled<T> {
   readonly askedAt?: number;
   /** Why the last attempt failed. `value` is then the last good one. */
   readonly problem?: string;
+  /** The HTTP status of that attempt, if a server answered. */
+  readonly status?: number | undefined;
 }
 
 /** Asks again `ms` after each answer. `ask` must keep its identity, or the polling starts afresh. */
@@ -107,7 +109,8 @@ export function usePolled<T>(ask: (() => Promise<T>) | undefined, ms: number): P
         const askedAt = performance.now();
         await ask().then(
           (value) => wanted && setPolled({ value, askedAt }),
-          (failure) => wanted && setPolled((last) => ({ ...last, problem: failure.message })),
+          ({ message, status }) =>
+            wanted && setPolled((last) => ({ ...last, problem: message, status })),
         );
         await new Promise((resolve) => setTimeout(resolve, pause.current));
       }
