@@ -1,6 +1,6 @@
 /** Signs in by OpenID Connect: the authorization code flow with PKCE, and refresh tokens. */
 
-import { openDB } from "idb";
+import { type IDBPDatabase, openDB } from "idb";
 import { ErrorResponse, type StateStore, UserManager } from "oidc-client-ts";
 import { home, setting } from "../shell/session.ts";
 import type { TokenSupply } from "./account.ts";
@@ -105,18 +105,25 @@ export class Provider implements TokenSupply {
 
 /** `localStorage` would not do, since a tab may read an old value even while it has the lock. */
 function sharedStore(): StateStore {
-  const database = openDB(SHARED, 1, { upgrade: (created) => created.createObjectStore("users") });
-  const get = async (key: string) => (await (await database).get("users", key)) ?? null;
+  const get = async (key: string) => (await withDatabase((it) => it.get("users", key))) ?? null;
   return {
     get,
-    set: async (key, value) => void (await (await database).put("users", value, key)),
+    set: async (key, value) => void (await withDatabase((it) => it.put("users", value, key))),
     async remove(key) {
       const value = await get(key);
-      await (await database).delete("users", key);
+      await withDatabase((it) => it.delete("users", key));
       return value;
     },
-    getAllKeys: async () => (await (await database).getAllKeys("users")).map(String),
+    getAllKeys: async () => (await withDatabase((it) => it.getAllKeys("users"))).map(String),
   };
+}
+
+/** A browser may close a connection at any time, so each operation has its own. */
+async function withDatabase<T>(operation: (database: IDBPDatabase) => Promise<T>): Promise<T> {
+  const database = await openDB(SHARED, 1, {
+    upgrade: (created) => created.createObjectStore("users"),
+  });
+  return operation(database).finally(() => database.close());
 }
 
 const {
