@@ -1,6 +1,7 @@
 /** The cluster that `start.ts` runs, seen through its HTTP API and not through the page. */
 
-import { randomUUID } from "node:crypto";
+import { createHmac, randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import type { Call, NewCall, PlanOp } from "@tessera/client/berth-plan";
 import type { DevServer, Fault } from "../src/fleet/dev.ts";
@@ -16,6 +17,20 @@ const started: {
 
 export const { issuer: ISSUER, secretFile: SECRET_FILE } = started;
 export const tokenOf = (user: User) => started.tokens[user];
+
+/** The user's token, but with an expiry that has passed. */
+export function expiredTokenOf(user: User): string {
+  const [header, payload = ""] = tokenOf(user).split(".");
+  const claims = {
+    ...JSON.parse(Buffer.from(payload, "base64url").toString()),
+    exp: 1_700_000_000,
+  };
+  const text = `${header}.${Buffer.from(JSON.stringify(claims)).toString("base64url")}`;
+  const key = createHmac("sha256", readFileSync(SECRET_FILE)).update("tessera token v1").digest();
+  const signature = createHmac("sha256", key).update(text);
+  return `${text}.${signature.digest("base64url")}`;
+}
+
 export const SERVERS = ["s1", "s2", "s3", "s4", "s5"];
 export const urlOf = (server: string) =>
   `http://127.0.0.1:${started.firstPort + SERVERS.indexOf(server)}`;
@@ -44,6 +59,12 @@ export async function api<T>(method: string, path: string, body?: object, user?:
 
 export function edit(board: string, ops: readonly PlanOp[], user?: User): Promise<unknown> {
   return api("POST", "/v1/edits", { client: randomUUID(), n: 1, boards: { [board]: ops } }, user);
+}
+
+/** Moves a call to another board, as a colleague's one edit. */
+export function moveCall(from: string, id: string, to: string, call: NewCall): Promise<unknown> {
+  const boards = { [from]: [{ op: "cancel", id }], [to]: [{ op: "book", call }] };
+  return api("POST", "/v1/edits", { client: randomUUID(), n: 1, boards }, "ben");
 }
 
 export function read(board: string) {

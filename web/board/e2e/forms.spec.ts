@@ -51,10 +51,10 @@ test("Backspace after saving or finding a name does not cancel the call", async 
   await ada.page.keyboard.press("Enter");
   await ada.page.keyboard.press("Backspace");
   release();
-  await expect(vessel).toBeEditable();
+  await expect(ada.button("Save")).toBeEnabled();
   await ada.page.keyboard.press("Backspace");
 
-  await expect(vessel).toHaveValue("Skua");
+  await expect(vessel).toHaveValue("Sku");
   await ada.expectCaughtUp(board, 2);
 });
 

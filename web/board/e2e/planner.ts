@@ -12,6 +12,7 @@ import {
   type Page,
 } from "@playwright/test";
 import { CONTROLS, healAll, ISSUER, read, SERVERS, tokenOf, type User, urlOf } from "./cluster.ts";
+import type { SocketProxy } from "./socket-proxy.ts";
 
 export class Planner {
   readonly page: Page;
@@ -67,6 +68,35 @@ export class Planner {
     await this.page.getByRole("dialog").getByRole("combobox").fill(vessel);
     await this.page.keyboard.press("Enter");
     await expect(this.form.getByRole("heading")).toHaveText(vessel);
+  }
+
+  /** Holds a key down for some repeats, as the keyboard would send them. */
+  async hold(key: string): Promise<void> {
+    for (let i = 0; i < 4; i++) await this.page.keyboard.down(key);
+    await this.page.keyboard.up(key);
+  }
+
+  /** A double click, between whose halves the page has time to change. */
+  async clickTwice(control: Locator, between?: () => Promise<unknown>): Promise<void> {
+    await control.click();
+    await between?.();
+    await this.page.mouse.down({ clickCount: 2 });
+    await this.page.mouse.up({ clickCount: 2 });
+  }
+
+  /** Leaves while these edits are kept from the servers, and lets the next page send them. */
+  async reloadWith(
+    edits: number,
+    proxy: SocketProxy,
+    meanwhile?: () => Promise<unknown>,
+  ): Promise<void> {
+    await expect.poll(() => this.stored()).toBe(edits);
+    const address = this.page.url();
+    await this.page.goto("about:blank");
+    await meanwhile?.();
+    const release = proxy.delayEdits();
+    await this.page.goto(address);
+    release();
   }
 
   /** Counts the edits that have reached the browser's disk, which takes a moment after they show. */

@@ -2,7 +2,15 @@ import { execFile } from "node:child_process";
 import { promisify } from "node:util";
 import { expect, type Page } from "@playwright/test";
 import { expectAccessible } from "./axe.ts";
-import { createQuay, expectCall, ISSUER, SECRET_FILE, tokenOf, urlOf } from "./cluster.ts";
+import {
+  createQuay,
+  expectCall,
+  expiredTokenOf,
+  ISSUER,
+  SECRET_FILE,
+  tokenOf,
+  urlOf,
+} from "./cluster.ts";
 import { type Open, type Planner, test } from "./planner.ts";
 import { CLIENT } from "./provider.ts";
 import { SocketProxy } from "./socket-proxy.ts";
@@ -137,6 +145,42 @@ test("when the provider ends a sign-in, the chart and the typing wait for a new 
   await expect(notices(ines.page)).toBeEmpty();
 });
 
+test("a planner can sign in again after the browser has closed the page's databases", async ({
+  open,
+}) => {
+  const board = await createQuay("cleared");
+  const { planner: ines } = await signIn(open, INES, board);
+  await ines.select("Aurora");
+  await ines.form.getByLabel("Note").fill("Shore power");
+
+  // A renewal that is under way would store the sign-in again.
+  await ines.page.evaluate(
+    () =>
+      new Promise<void>((locked) => {
+        void navigator.locks.request(
+          "tessera.sign-in",
+          () =>
+            new Promise((release) => {
+              addEventListener("cleared", release);
+              locked();
+            }),
+        );
+      }),
+  );
+  const devTools = await ines.page.context().newCDPSession(ines.page);
+  await devTools.send("Storage.clearDataForOrigin", {
+    origin: urlOf("s1"),
+    storageTypes: "indexeddb",
+  });
+  await ines.page.evaluate(() => dispatchEvent(new Event("cleared")));
+
+  await expect(notices(ines.page)).toContainText("Your sign-in has ended");
+  await expectReadOnly(ines);
+  await ines.button("Sign in again").click();
+  await ines.button("Save").click();
+  await expectCall(board, "a", { note: "Shore power" });
+});
+
 test("when a pasted token is no longer taken, another replaces it without a reload", async ({
   open,
 }) => {
@@ -154,6 +198,9 @@ test("when a pasted token is no longer taken, another replaces it without a relo
   await expectReadOnly(ada);
   await expectAccessible(ada.page, "the notice");
   await ada.page.getByRole("button", { name: "Sign in again" }).click();
+  await ada.page.getByLabel("Token").fill(expiredTokenOf("ada"));
+  await ada.page.keyboard.press("Enter");
+  await expect(ada.alert).toContainText(/not accepted.*expired/);
   await ada.page.getByLabel("Token").fill(fresh);
   await ada.page.keyboard.press("Enter");
 

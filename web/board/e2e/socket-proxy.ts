@@ -22,6 +22,12 @@ export class SocketProxy {
     };
   }
 
+  /** Closes the sockets, and lets no other be opened until some server is `reachable` again. */
+  cutAll(): void {
+    this.reachable = [];
+    for (const socket of this.#sockets.splice(0)) void socket.close();
+  }
+
   /** Closes the sockets, and makes the servers turn this token down, as they do once it expires. */
   async spoil(token: string): Promise<void> {
     this.#spoilt = token;

@@ -16,7 +16,9 @@ async function rename(planner: Planner, names: Record<string, string>): Promise<
   await expect(dialog).toHaveCount(0);
 }
 
-test("an open panel follows a colleague's new names", async ({ open }) => {
+test("an open panel asks about a colleague's new names, and saves the answers", async ({
+  open,
+}) => {
   const board = await createQuay("renamed");
   const [ada, ben] = [await open("ada", [board]), await open("ben", [board])];
   await ada.select("Aurora");
@@ -26,14 +28,19 @@ test("an open panel follows a colleague's new names", async ({ open }) => {
 
   await rename(ben, { "Berth 1": "Deep", "Crane 1": "Big", "Crane 5": "QC6", "Crane 6": "QC5" });
 
-  await expect(ada.form.getByRole("status")).toContainText("Crane QC5 is now called QC6.");
   await expect(ada.form.getByRole("combobox")).toHaveValue("Deep");
+  await button(ada, "Keep mine").click();
+  await expect(button(ada, "Save")).toBeDisabled();
+  await ada.form.getByLabel("Question about QC5").getByText("Use QC6").click();
   await button(ada, "Save").click();
   await expectCall(board, "a", { berth: "Deep", cranes: ["QC2", "QC6"] });
 
   await ada.page.mouse.dblclick((await ada.hull("Petrel")).middle.x + 300, await ada.lane("B3"));
   await ada.form.getByLabel("Vessel").fill("Skua");
   await rename(ben, { "Berth 3": "Shallow", "Crane 5": "Huge" });
+  await button(ada, "Use Shallow").click();
+  await expect(button(ada, "Book")).toBeDisabled();
+  await button(ada, "Use Huge").click();
   await expect(ada.form.getByRole("combobox")).toHaveValue("Shallow");
   await button(ada, "Book").click();
   await ada.expectCaughtUp(board, 5);
@@ -42,7 +49,7 @@ test("an open panel follows a colleague's new names", async ({ open }) => {
   );
 });
 
-test("a booking that a swap of names overtakes is rejected, and then follows its berth", async ({
+test("a booking that a swap of names overtakes is rejected, and then asks for its berth", async ({
   open,
 }) => {
   const board = await createBoard("overtaken", []);
@@ -59,7 +66,9 @@ test("a booking that a swap of names overtakes is rejected, and then follows its
 
   await expect(ada.alert).toContainText("The berths have been changed meanwhile");
   await ada.expectCaughtUp(board, 1);
-  await expect(ada.form.getByRole("combobox")).toHaveValue("B2");
+  await expect(ada.form).toContainText("B3 may now be the name of another berth");
+  await expect(button(ada, "Book")).toBeDisabled();
+  await button(ada, "Use B2").click();
   await button(ada, "Book").click();
   await expect(ada.ship("Skua")).toHaveAccessibleName(/berth B2/);
   await expect(ben.history).toContainText("Ada booked Skua");

@@ -2,11 +2,18 @@ import { connect, indexedDbStore } from "@tessera/client";
 import { TesseraProvider } from "@tessera/client/react";
 import { createRoot } from "react-dom/client";
 import { Account } from "./account/account.ts";
-import { acceptLinkedToken, pastedTokens, takeTokenFromAddress } from "./account/pasted.ts";
+import {
+  acceptLinkedToken,
+  isWorthTaking,
+  linkedToken,
+  pastedTokens,
+  takeTokenOutOfAddress,
+} from "./account/pasted.ts";
 import { provider } from "./account/provider.ts";
 import { SignIn } from "./account/SignIn.tsx";
 import { guardUnstored } from "./plan/unstored.ts";
 import { App } from "./shell/App.tsx";
+import { ignoreRepeats } from "./shell/repeats.ts";
 import { servers } from "./shell/session.ts";
 import { restoreTheme } from "./shell/theme.ts";
 import "./styles/base.css";
@@ -15,10 +22,17 @@ import "./styles/plan.css";
 import "./styles/chart.css";
 import "./styles/fleet.css";
 
+/** A link must not change the name on the edits of a planner who is signed in at the provider. */
+async function signsIn(linked: string): Promise<boolean> {
+  return !(await provider?.hasUser()) && (await isWorthTaking(linked));
+}
+
 async function start() {
-  const linked = takeTokenFromAddress();
-  // A link must not change the name on the edits of a planner who is signed in at the provider.
-  if (linked !== undefined && !(await provider?.hasUser())) acceptLinkedToken(linked);
+  const linked = linkedToken();
+  if (linked !== undefined) {
+    takeTokenOutOfAddress();
+    if (await signsIn(linked)) await acceptLinkedToken(linked);
+  }
   if ((await provider?.completeSignIn()) === "popup") return null; // Its opener closes it.
   const account =
     (await Account.from(pastedTokens)) ?? (provider && (await Account.from(provider)));
@@ -41,9 +55,15 @@ async function start() {
 }
 
 // Pasting another user's address into this tab changes only the fragment, and loads nothing.
-addEventListener("hashchange", () => /[#&]token=/.test(location.hash) && location.reload());
+addEventListener("hashchange", async () => {
+  const linked = linkedToken();
+  if (linked === undefined) return;
+  if (await signsIn(linked)) location.reload();
+  else takeTokenOutOfAddress();
+});
 
 restoreTheme();
+ignoreRepeats();
 const root = createRoot(document.getElementById("root") as HTMLElement);
 start().then(
   (page) => root.render(page),

@@ -86,18 +86,33 @@ export function useOutcomes(listener: (edit: Edit, outcome: Outcome) => void): v
 
 /** The board's last edits, up to 200, newest first; fewer if the servers no longer keep them. */
 export function useHistory<State, Op>(board: Board<State, Op>, count = 50): readonly Applied<Op>[] {
-  const { seq, recent } = useView(board);
+  return useHistoryState(board, count).edits;
+}
+
+export interface HistoryState<Op> {
+  readonly edits: readonly Applied<Op>[];
+  /** Unless it is `complete`, earlier edits are missing. An unreadable history is tried again. */
+  readonly status: "loading" | "unreadable" | "complete";
+}
+
+/** Like `useHistory`, but tells an empty history from one that has not been read. */
+export function useHistoryState<State, Op>(board: Board<State, Op>, count = 50): HistoryState<Op> {
+  const { seq, recent, status } = useView(board);
   // What `recent` lacks is fetched, once after each snapshot.
   const throughSeq = recent.length < count ? seq - recent.length : 0;
-  const [older, setOlder] = useState<{ board: unknown; through: number; edits: Applied<Op>[] }>();
+  const request = useMemo(() => ({ board, throughSeq, count }), [board, throughSeq, count]);
+  const [older, setOlder] = useState<{ request: typeof request; edits: Applied<Op>[] }>();
+  const [failed, setFailed] = useState<typeof request>();
   useEffect(() => {
+    const { board, throughSeq, count } = request;
     if (throughSeq <= 0) return;
     let wanted = true;
     let retry: ReturnType<typeof setTimeout> | undefined;
     const load = () =>
       lastEdits(board, count, throughSeq).then(
-        (edits) => wanted && setOlder({ board, through: throughSeq, edits }),
+        (edits) => wanted && setOlder({ request, edits }),
         () => {
+          if (wanted) setFailed(request);
           if (wanted && board.current().status.kind !== "failed")
             retry = setTimeout(load, HISTORY_RETRY_MILLIS);
         },
@@ -107,12 +122,16 @@ export function useHistory<State, Op>(board: Board<State, Op>, count = 50): read
       wanted = false;
       clearTimeout(retry);
     };
-  }, [board, throughSeq, count]);
-  return useMemo(() => {
+  }, [request]);
+  const edits = useMemo(() => {
     // What was fetched before the latest snapshot does not reach up to `recent`.
-    const before = older?.board === board && older.through === throughSeq ? older.edits : [];
-    return [...before, ...recent].slice(-count).reverse();
+    const isAdjacent = older?.request.board === board && older.request.throughSeq === throughSeq;
+    return [...(isAdjacent ? older.edits : []), ...recent].slice(-count).reverse();
   }, [board, older, recent, throughSeq, count]);
+  const isComplete = seq >= 0 && (throughSeq <= 0 || older?.request === request);
+  const isStuck = failed === request || status.kind === "stalled" || status.kind === "failed";
+  const progress = isComplete ? "complete" : isStuck ? "unreadable" : "loading";
+  return useMemo(() => ({ edits, status: progress }), [edits, progress]);
 }
 
 export function useObservable<T>(source: Observable<T>): T {

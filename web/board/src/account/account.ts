@@ -59,9 +59,10 @@ export class Account implements Observable<AccountState> {
       const token = await this.supply.next(before.token);
       if (token !== undefined) {
         const session = sessionOf(token);
-        // Another user needs a new client. This user's pending edits stay in the store.
-        if (session.subject !== before.subject) return location.reload();
-        return this.#set({ session, needsUser: false });
+        if (session.subject === before.subject) return this.#set({ session, needsUser: false });
+        // Another user needs a new client. This user's pending edits stay in the store. If the user
+        // declines to leave, the page waits for the next sign-in.
+        location.reload();
       }
       this.#set({ session: before, needsUser: true });
       await signedIn;

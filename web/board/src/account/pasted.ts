@@ -2,6 +2,7 @@
 
 import { parseToken } from "../shell/session.ts";
 import type { TokenSupply } from "./account.ts";
+import { refusalOf } from "./refusal.ts";
 
 const KEY = "tessera.token";
 
@@ -51,20 +52,32 @@ export function forgetPasted(): void {
   localStorage.removeItem(KEY);
 }
 
-/** Takes a token from the address's fragment, which no server sees, and out of the address bar. */
-export function takeTokenFromAddress(): string | undefined {
-  const fragment = new URLSearchParams(location.hash.slice(1));
-  const offered = fragment.get("token");
-  if (offered === null) return undefined;
-  fragment.delete("token");
-  history.replaceState(null, "", `#${fragment}`);
-  return offered;
+/** The token in the address's fragment, which no server sees. */
+export function linkedToken(): string | undefined {
+  return new URLSearchParams(location.hash.slice(1)).get("token") ?? undefined;
 }
 
-/** Anybody can send a link, so its token does not replace another user's in later tabs. */
-export function acceptLinkedToken(token: string): void {
-  const latest = parseToken(localStorage.getItem(KEY) ?? "");
-  const isAnotherUser = latest !== undefined && latest.subject !== parseToken(token)?.subject;
-  if (isAnotherUser && latest.expiry > Date.now() / 1000) sessionStorage.setItem(KEY, token);
+export function takeTokenOutOfAddress(): void {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  fragment.delete("token");
+  history.replaceState(null, "", `#${fragment}`);
+}
+
+/** An old link does not sign out a user who has a token. */
+export async function isWorthTaking(linked: string): Promise<boolean> {
+  const held = sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY);
+  return held === null || (linked !== held && (await refusalOf(linked)) === undefined);
+}
+
+/**
+ * Anybody can send a link, so in later tabs its token replaces neither another user's nor one that
+ * lasts longer, as long as that one works.
+ */
+export async function acceptLinkedToken(token: string): Promise<void> {
+  const [latest, linked] = [localStorage.getItem(KEY) ?? "", token].map(parseToken);
+  const isRenewal =
+    latest && linked && latest.subject === linked.subject && latest.expiry <= linked.expiry;
+  const isKept = latest && !isRenewal && (await refusalOf(latest.token)) === undefined;
+  if (isKept) sessionStorage.setItem(KEY, token);
   else paste(token);
 }

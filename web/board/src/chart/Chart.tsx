@@ -74,7 +74,7 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
       >
         <div className="corner">
           <span>{zone.offsetLabel(view.start)}</span>
-          Berths
+          {zone.distantYear(view.start) ?? "Berths"}
         </div>
         <Axis view={view} width={width} zone={zone} now={now} />
         <Gutter lanes={lanes} hitBerth={rejected?.berth} hitCrane={rejected?.crane} />

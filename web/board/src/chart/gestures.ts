@@ -64,6 +64,8 @@ function follow(
   };
   addEventListener("pointermove", move, options);
   addEventListener("pointerup", () => end(moved ? "drop" : "click"), options);
+  // Only this event, which follows, tells that the press is the rest of a double click elsewhere.
+  addEventListener("mousedown", (event) => event.defaultPrevented && end("abort"), options);
   addEventListener("pointercancel", () => end("abort"), options);
   addEventListener("keydown", ({ key }) => key === "Escape" && end("abort"), options);
 }

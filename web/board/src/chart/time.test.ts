@@ -1,7 +1,8 @@
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { HOUR, Zone, zoneOf } from "./time.ts";
 
 const at = (text: string) => Date.parse(text) / 1000;
+vi.setSystemTime("2027-01-01");
 const amsterdam = new Zone("Europe/Amsterdam");
 
 test("days and hours follow the wall clock when it changes", () => {
@@ -29,6 +30,10 @@ test.each([
   const [zone, time] = [new Zone(name), at("2027-01-05T20:00Z")];
   expect([zone.moment(time), zone.offsetLabel(time)]).toEqual([moment, label]);
   expect(zone.fromField(zone.toField(time))).toBe(time);
+});
+
+test("a time that is far from now has its year", () => {
+  expect(amsterdam.moment(at("2072-01-05T20:00Z"))).toBe("Tue 5 Jan 2072 21:00");
 });
 
 test("no zone or time that a plan may hold makes the chart throw", () => {

@@ -5,6 +5,7 @@ export const DAY = 24 * HOUR;
 
 /** Every zone changes its offset on a whole quarter of an hour. */
 const QUARTER = HOUR / 4;
+const HALF_A_YEAR = 182 * DAY;
 const MAX_CACHED_OFFSETS = 50_000;
 /** A plan may hold any integer, but Intl throws beyond this. */
 const MAX_TIME = 8.64e12;
@@ -50,8 +51,14 @@ export class Zone {
     return `${this.weekday(time)} ${this.dayAndMonth(time)}`;
   }
 
+  /** Returns the year of a time that is too far from now for its day and month to identify it. */
+  distantYear(time: number): number | undefined {
+    const isDistant = Math.abs(time - Date.now() / 1000) > HALF_A_YEAR;
+    return isDistant ? this.#wall(time).getUTCFullYear() : undefined;
+  }
+
   moment(time: number): string {
-    return `${this.day(time)} ${this.clock(time)}`;
+    return [this.day(time), this.distantYear(time), this.clock(time)].filter(Boolean).join(" ");
   }
 
   /** As in a timetable: "22:00–06:00 +1" ends on the next day. */

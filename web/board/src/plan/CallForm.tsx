@@ -1,4 +1,4 @@
-import type { Amendment } from "@tessera/client/berth-plan";
+import { type Amendment, changesBetween } from "@tessera/client/berth-plan";
 import { useView } from "@tessera/client/react";
 import { ArrowRightLeft, SearchX, Trash2, X } from "lucide-react";
 import { type FormEvent, useEffect, useMemo, useRef, useSyncExternalStore } from "react";
@@ -7,9 +7,12 @@ import { titleOf } from "../shell/directory.ts";
 import { EmptyState, IconButton } from "../shell/widgets.tsx";
 import { Clashes } from "./Clashes.tsx";
 import { CustomFields } from "./CustomFields.tsx";
+import { Doubts } from "./Doubts.tsx";
 import { craneList, nameOf } from "./describe.ts";
-import { draftFor, hasBadTime, hasTyping, problemWith, typedInto } from "./draft.ts";
-import type { Editor, Selection } from "./editor.ts";
+import { type Draft, draftFor, hasBadTime, hasTyping, problemWith, typedInto } from "./draft.ts";
+import type { Selection } from "./drafts.ts";
+import type { Editor } from "./editor.ts";
+import { Gone } from "./Gone.tsx";
 import { callsDuring, moved, movedAcross, opsOf, type PlanBoard, type Proposal } from "./moves.ts";
 import { explain } from "./outcomes.ts";
 import { TimeField } from "./TimeField.tsx";
@@ -20,13 +23,18 @@ interface Props {
   readonly editor: Editor;
 }
 
+/** Whether the call has left for a board that is open, which will show it in a moment. */
+function isUnderWay({ removal }: Draft, { boards }: Editor): boolean {
+  return removal !== "unseen" && boards.some(({ id }) => removal?.with?.includes(id));
+}
+
 /** Books a call, or amends one. What is typed shows on the chart before it is saved. */
 export function CallForm({ board, selection, editor }: Props) {
   const { drafts, setPreview } = editor;
   const view = useView(board);
   const stored = view.state.calls.get(selection.id);
   const kept = useSyncExternalStore(drafts.subscribe, () => drafts.find(board.id, selection.id));
-  const isKeptInUse = kept && (stored || kept.isBooking || hasTyping(kept));
+  const isKeptInUse = kept && (!kept.isGone || hasTyping(kept) || isUnderWay(kept, editor));
   const draft = isKeptInUse ? kept : stored && draftFor(board.id, view, stored);
   const form = useRef<HTMLFormElement>(null);
 
@@ -34,10 +42,11 @@ export function CallForm({ board, selection, editor }: Props) {
   const { berths, cranes } = plan;
   const isUnsent =
     draft &&
-    !draft.isSaving &&
+    !draft.sent &&
+    !draft.isGone &&
     !hasBadTime(draft) &&
     draft.call.berth !== "" &&
-    (draft.isBooking || hasTyping(draft));
+    (draft.isBooking || Object.keys(changesBetween(draft.base, draft.call)).length > 0);
   const [wanted, base] = isUnsent ? [draft.call, draft.isBooking ? undefined : draft.base] : [];
   const unsent = useMemo(
     (): Proposal | undefined =>
@@ -79,37 +88,50 @@ export function CallForm({ board, selection, editor }: Props) {
     );
   }
 
-  const { call, isBooking, isSaving, clashes, remarks } = draft;
+  const { call, isBooking, isGone, clashes, doubts, remarks } = draft;
+  const isSaving = draft.sent !== undefined;
   const change = (set: Amendment, nextRemarks = remarks) =>
-    drafts.put({ ...typedInto(draft, set), remarks: nextRemarks });
+    drafts.put({
+      ...typedInto(draft, set),
+      remarks: nextRemarks,
+      // Choosing by hand answers the questions about that list.
+      doubts: doubts.filter(({ list }) => !(list === "berths" ? set.berth : set.cranes)),
+    });
 
   const changeBerth = (berth: string) => {
     const isHome = !isBooking && berth === draft.base.berth;
-    const { cranes } = isHome ? draft.base : moved(board, call, board, berth, 0).call;
+    const wanted = {
+      ...call,
+      cranes: [
+        ...call.cranes,
+        ...doubts.flatMap(({ list, name }) => (list === "cranes" ? name : [])),
+      ],
+    };
+    const { cranes } = isHome ? draft.base : moved(board, wanted, board, berth, 0).call;
     const remark = `At ${berth} it gets ${craneList(cranes) || "no cranes"}.`;
     change({ berth, cranes }, cranes.join() === call.cranes.join() ? [] : [remark]);
   };
 
-  function discard() {
-    drafts.discard((each) => each === draft);
+  const discard = () => {
+    drafts.discard(draft);
     if (stored) form.current?.focus();
     else close();
-  }
+  };
 
   const editable = editor.canEdit(board);
   const op = unsent && opsOf(unsent)[0]?.op;
   const problem = problemWith(draft);
-  const canSave = editable && op && !problem && clashes.length === 0;
+  const canSave = editable && op && !problem && clashes.length + doubts.length === 0;
 
   const save = (event: FormEvent) => {
     event.preventDefault();
     if (!canSave) return;
-    void drafts.save(draft, board, () => editor.submit(unsent));
+    void drafts.save(draft, () => editor.submit(unsent));
     // On the chart, a Backspace that was meant for the text would cancel the call. Only a crane's
-    // box takes no such key. Text keeps the focus, and the other controls are about to be disabled.
+    // box takes no such key. The fields keep the focus, and the button is about to be disabled.
     const focused = document.activeElement;
     if (focused?.matches("[name=cranes]")) toChart();
-    else if (!focused?.matches("input, textarea")) form.current?.focus();
+    else if (!focused?.matches("input, textarea, select")) form.current?.focus();
   };
 
   const conflict = op && !problem ? board.check(op) : undefined;
@@ -145,6 +167,8 @@ export function CallForm({ board, selection, editor }: Props) {
         <IconButton icon={X} label="Close" onClick={close} />
       </header>
       <div className="clashes" aria-live="polite">
+        {isGone && <Gone draft={draft} editor={editor} />}
+        <Doubts draft={draft} onChange={(next) => drafts.put(next)} />
         <Clashes draft={draft} zone={zone} onChange={(next) => drafts.put(next)} />
         {problem && <p className="notice warn">{problem}</p>}
       </div>
@@ -156,7 +180,6 @@ export function CallForm({ board, selection, editor }: Props) {
             <input
               name="vessel"
               value={call.vessel}
-              readOnly={isSaving}
               autoComplete="off"
               placeholder="None: the berth is closed"
               onChange={(e) => change({ vessel: e.target.value })}
@@ -164,11 +187,7 @@ export function CallForm({ board, selection, editor }: Props) {
           </label>
           <label className="field">
             Berth
-            <select
-              value={call.berth}
-              disabled={isSaving}
-              onChange={(e) => changeBerth(e.target.value)}
-            >
+            <select value={call.berth} onChange={(e) => changeBerth(e.target.value)}>
               {call.berth === "" && <option value="">Choose a berth</option>}
               {plan.berths.map((berth) => (
                 <option key={berth} value={berth}>
@@ -193,7 +212,7 @@ export function CallForm({ board, selection, editor }: Props) {
             edge="end"
             onChange={(next) => drafts.put(next)}
           />
-          <fieldset className="field" disabled={isSaving}>
+          <fieldset className="field">
             <legend>Cranes</legend>
             <div className="chips">
               {plan.cranes.map((crane) => {
@@ -204,7 +223,7 @@ export function CallForm({ board, selection, editor }: Props) {
                   <label
                     key={crane}
                     data-taken={holder !== undefined}
-                    title={holder ? `Taken by ${nameOf(holder)}` : "Free"}
+                    title={`${crane} is ${holder ? `taken by ${nameOf(holder)}` : "free"}`}
                   >
                     <input
                       type="checkbox"
@@ -228,17 +247,11 @@ export function CallForm({ board, selection, editor }: Props) {
             Note
             <textarea
               rows={3}
-              readOnly={isSaving}
               value={call.note}
               onChange={(e) => change({ note: e.target.value })}
             />
           </label>
-          <CustomFields
-            plan={plan}
-            readOnly={isSaving}
-            fields={call.fields ?? {}}
-            onChange={(fields) => change({ fields })}
-          />
+          <CustomFields plan={plan} draft={draft} onChange={(next) => drafts.put(next)} />
           {warning && (
             <p className="notice warn">
               <span>

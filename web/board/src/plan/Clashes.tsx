@@ -21,8 +21,7 @@ export function Clashes(props: { draft: Draft; zone: Zone; onChange(draft: Draft
               key={winner}
               type="button"
               className="button"
-              // The second half of a double click may land on a choice that has only just appeared.
-              onClick={({ detail }) => detail < 2 && onChange(decided(draft, topic, winner))}
+              onClick={() => onChange(decided(draft, topic, winner))}
             >
               {winner === "saved" ? "Use this" : "Keep mine"}
             </button>

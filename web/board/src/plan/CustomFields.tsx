@@ -1,43 +1,41 @@
 import type { Plan } from "@tessera/client/berth-plan";
 import { Plus } from "lucide-react";
-import { useState } from "react";
+import { useRef, useState } from "react";
 import { IconButton } from "../shell/widgets.tsx";
+import { type Draft, typedInto, unfinishedFields } from "./draft.ts";
 
 const MAX_FIELDS = 16;
-
-type Fields = Readonly<Record<string, string>>;
 
 /**
  * The operator's own fields of a call. The names that the board's other calls use are offered too,
  * so that everyone spells them alike. A field that is left empty is not stored.
  */
-export function CustomFields(props: {
-  plan: Plan;
-  fields: Fields;
-  readOnly: boolean;
-  onChange(fields: Fields): void;
-}) {
-  const values = new Map(Object.entries(props.fields));
+export function CustomFields(props: { plan: Plan; draft: Draft; onChange(draft: Draft): void }) {
+  const { draft, onChange } = props;
+  const { newField, blankFields } = draft;
+  const values = new Map(Object.entries(draft.call.fields ?? {}));
   // The list only grows while the form is open, so that a field does not vanish as it is emptied.
   const [listed, setListed] = useState(() => mostUsed(props.plan));
-  const unlisted = [...values.keys()].filter((name) => !listed.includes(name));
+  const unlisted = [...values.keys(), ...blankFields].filter((name) => !listed.includes(name));
   if (unlisted.length > 0) setListed([...listed, ...unlisted]);
-  const [newName, setNewName] = useState("");
   const [added, setAdded] = useState<string>();
+  const unfinished = unfinishedFields(draft);
+  const inputs = useRef(new Map<string, HTMLInputElement | null>());
   const isFull = values.size >= MAX_FIELDS;
 
   function set(name: string, value: string) {
     if (value === "") values.delete(name);
     else values.set(name, value);
-    props.onChange(Object.fromEntries(values));
+    onChange(typedInto(draft, { fields: Object.fromEntries(values) }));
   }
 
   function add() {
-    const name = newName.trim();
+    const name = newField.trim();
     if (name === "") return;
-    if (!listed.includes(name)) setListed([...listed, name]);
     setAdded(name);
-    setNewName("");
+    inputs.current.get(name)?.focus();
+    const blank = values.has(name) || blankFields.includes(name) ? [] : [name];
+    onChange({ ...draft, newField: "", blankFields: [...blankFields, ...blank] });
   }
 
   return (
@@ -47,7 +45,7 @@ export function CustomFields(props: {
           {name}
           <input
             value={values.get(name) ?? ""}
-            readOnly={props.readOnly}
+            ref={(input) => void inputs.current.set(name, input)}
             autoComplete="off"
             // biome-ignore lint/a11y/noAutofocus: the user has just asked for this field.
             autoFocus={name === added}
@@ -56,23 +54,26 @@ export function CustomFields(props: {
           />
         </label>
       ))}
-      {!isFull && (
+      {(!isFull || newField !== "") && (
         <div className="entry">
           <input
             aria-label="Name of a new field"
             placeholder="Add a field, such as IMO"
-            value={newName}
-            maxLength={64}
-            readOnly={props.readOnly}
-            onChange={(e) => setNewName(e.target.value)}
+            value={newField}
+            onChange={(e) => onChange({ ...draft, newField: e.target.value })}
             onKeyDown={(event) => {
               if (event.key !== "Enter") return;
               event.preventDefault();
               add();
             }}
           />
-          <IconButton icon={Plus} label="Add the field" disabled={!newName.trim()} onClick={add} />
+          <IconButton icon={Plus} label="Add the field" disabled={!newField.trim()} onClick={add} />
         </div>
+      )}
+      {unfinished.length > 0 && (
+        <p className="notice warn">
+          A field is saved only once it is added and has a value: {unfinished.join(", ")}.
+        </p>
       )}
     </>
   );

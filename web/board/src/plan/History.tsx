@@ -1,7 +1,7 @@
 import { type Applied, authorOf } from "@tessera/client";
 import type { PlanOp } from "@tessera/client/berth-plan";
-import { useHistory } from "@tessera/client/react";
-import { History as HistoryIcon, X } from "lucide-react";
+import { useHistoryState } from "@tessera/client/react";
+import { History as HistoryIcon, Unplug, X } from "lucide-react";
 import { memo, useCallback, useState } from "react";
 import { zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
@@ -27,7 +27,7 @@ export function History({
 }) {
   const [count, setCount] = useState(USUAL_EDITS);
   // Nobody reads a list that changes sixty times a second.
-  const edits = useThrottled(useHistory(board, count), 250);
+  const { edits, status } = useThrottled(useHistoryState(board, count), 250);
   const latest = useLatest(editor);
   const show = useCallback(
     (id: string) => {
@@ -47,11 +47,19 @@ export function History({
         </div>
         <IconButton icon={X} label="Close the history" onClick={onClose} />
       </header>
-      {edits.length === 0 ? (
-        <EmptyState icon={HistoryIcon} title="No edits to show" />
+      {edits.length === 0 && status === "unreadable" ? (
+        <EmptyState icon={Unplug} title="The history can’t be read now" />
+      ) : edits.length === 0 ? (
+        <EmptyState
+          icon={HistoryIcon}
+          title={status === "loading" ? "Reading the history…" : "No edits to show"}
+        />
       ) : (
         <div className="history">
           <Entries board={board} edits={edits} onShow={show} />
+          {status === "unreadable" && (
+            <p className="notice warn">Earlier edits can’t be read now.</p>
+          )}
           {edits.length === count && count < MAX_EDITS && (
             <button type="button" className="button" onClick={() => setCount(MAX_EDITS)}>
               Show earlier edits
@@ -80,6 +88,20 @@ function namesFor(
   return names;
 }
 
+/** If the id has been booked again since that edit, returns the name that it had then. */
+function formerName(
+  edits: readonly Applied<PlanOp>[],
+  seq: number,
+  id: string,
+): string | undefined {
+  const bookings = edits.flatMap((edit) =>
+    edit.ops.flatMap((op) => (op.op === "book" && op.call.id === id ? { edit, op } : [])),
+  );
+  if (!bookings.some(({ edit }) => edit.seq > seq)) return undefined;
+  const former = bookings.find(({ edit }) => edit.seq < seq);
+  return former ? nameOf(former.op.call) : `call ${id}`;
+}
+
 interface EntriesProps {
   readonly board: PlanBoard;
   readonly edits: readonly Applied<PlanOp>[];
@@ -95,7 +117,7 @@ const Entries = memo(function Entries({ board, edits, onShow }: EntriesProps) {
         const { verb, what, detail } = describeEdit(
           ops,
           others,
-          (id) => names.get(id) ?? `call ${id}`,
+          (id) => formerName(edits, seq, id) ?? names.get(id) ?? `call ${id}`,
           zoneOf(board.current().state),
         );
         return (

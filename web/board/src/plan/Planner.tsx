@@ -12,7 +12,7 @@ import {
   ZoomIn,
   ZoomOut,
 } from "lucide-react";
-import { useState } from "react";
+import { useEffect, useState } from "react";
 import { Hatch } from "../chart/Backdrop.tsx";
 import { panned, timeAt, zoomed } from "../chart/geometry.ts";
 import { HOUR } from "../chart/time.ts";
@@ -20,7 +20,7 @@ import { useShortcuts } from "../shell/hooks.ts";
 import { go, type Route } from "../shell/route.ts";
 import type { Session } from "../shell/session.ts";
 import { count, IconButton } from "../shell/widgets.tsx";
-import { useOpenBoards, useReadOnly } from "./boards.ts";
+import { useOpenBoards, useReading, useReadOnly } from "./boards.ts";
 import { CallForm } from "./CallForm.tsx";
 import { type Editor, useEditor } from "./editor.ts";
 import { History } from "./History.tsx";
@@ -37,17 +37,26 @@ interface Props {
   readonly restored: readonly Edit[];
   /** Another page is shown. The boards, the typing and the undo stacks wait, and notices still appear. */
   readonly isAway: boolean;
+  /** Tells whether an open board is out of reach. */
+  onStalled(isStalled: boolean): void;
   /** Asks for a board to put in the first place, or the second. */
   onSearch(place: number): void;
 }
 
 const ZOOM_STEP = 1.5;
+/** Any other shortcut acts once, however long it is held. */
+const REPEATING_KEYS = ["+", "=", "-", "PageUp", "PageDown"];
 
 /** One or two boards, their tools, and the side panel. */
-export function Planner({ isAway, restored, ...props }: Props) {
+export function Planner({ isAway, restored, onStalled, ...props }: Props) {
   const [ids, setIds] = useState<readonly string[]>([]);
   if (!isAway && ids !== props.route.boards) setIds(props.route.boards);
-  const editor = useEditor(useOpenBoards(ids), props.session, restored);
+  const boards = useOpenBoards(ids);
+  const editor = useEditor(boards, props.session, restored);
+  const isStalled = useReading(boards, () =>
+    boards.some((board) => board.current().status.kind === "stalled"),
+  );
+  useEffect(() => onStalled(isStalled), [isStalled, onStalled]);
   return (
     <>
       {!isAway && <Desk {...props} editor={editor} />}
@@ -61,7 +70,7 @@ function Desk({
   session,
   onSearch,
   editor,
-}: Omit<Props, "isAway" | "restored"> & { editor: Editor }) {
+}: Omit<Props, "isAway" | "restored" | "onStalled"> & { editor: Editor }) {
   const { boards } = editor;
   const unanswered = useUnanswered();
   const [activeId, setActiveId] = useState<string>();
@@ -93,7 +102,7 @@ function Desk({
   }
 
   const [undo, redo] = readOnly ? [] : [editor.undo, editor.redo];
-  useShortcuts(({ key, ctrlKey, metaKey, shiftKey }) => {
+  useShortcuts(({ key, ctrlKey, metaKey, shiftKey, repeat }) => {
     const plain: Record<string, () => void> = {
       n: startBooking,
       f: () => setFinding(true),
@@ -108,7 +117,7 @@ function Desk({
     };
     const withControl: Partial<typeof plain> = { z: shiftKey ? redo : undo, y: redo };
     const action = (ctrlKey || metaKey ? withControl : plain)[key.toLowerCase()];
-    action?.();
+    if (!repeat || REPEATING_KEYS.includes(key)) action?.();
     return action !== undefined;
   });
 
@@ -123,8 +132,13 @@ function Desk({
           <IconButton icon={Redo2} label="Redo" disabled={!redo} onClick={redo} />
         </div>
         <div className="group">
-          <IconButton icon={ZoomOut} label="Zoom out" onClick={() => zoom(1 / ZOOM_STEP)} />
-          <IconButton icon={ZoomIn} label="Zoom in" onClick={() => zoom(ZOOM_STEP)} />
+          <IconButton
+            icon={ZoomOut}
+            label="Zoom out"
+            data-repeats
+            onClick={() => zoom(1 / ZOOM_STEP)}
+          />
+          <IconButton icon={ZoomIn} label="Zoom in" data-repeats onClick={() => zoom(ZOOM_STEP)} />
           <button type="button" className="icon-button wide" onClick={editor.goToNow}>
             Now
           </button>
@@ -173,7 +187,7 @@ function Desk({
         ))}
         {selected && editor.selection ? (
           <CallForm
-            key={`${selected.id}/${editor.selection.id}`}
+            key={editor.selection.formKey}
             board={selected}
             selection={editor.selection}
             editor={editor}

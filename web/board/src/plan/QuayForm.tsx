@@ -8,40 +8,41 @@ import type { PlanBoard } from "./moves.ts";
 import { explain } from "./outcomes.ts";
 import { draftOf, nextName, opsFor, problemWith, type QuayDraft, type Row } from "./quay.ts";
 import { carriedOver, changesAnother } from "./quay-clash.ts";
-import type { QuayTyping } from "./typing.ts";
+import { keepSentForm, type QuayTyping, sinceSaved, unlessBlank } from "./quay-typing.ts";
 
 const ZONES = ["UTC", ...Intl.supportedValuesOf("timeZone")];
 
 /** Edits a board's berths, cranes and time zone, and saves all of the changes as one edit. */
 export function QuayForm({ board, editor }: { board: PlanBoard; editor: Editor }) {
   const view = useView(board);
+  const blank: QuayTyping = { seen: view, draft: draftOf(view.state) };
   // The editor keeps all of the form's state, since the form may be reopened while it is being saved.
-  const typing = editor.quayDrafts.get(board.id) ?? { seen: view, draft: draftOf(view.state) };
+  const typing = editor.quayDrafts.get(board.id) ?? blank;
   const [merger, setMerger] = useState<string>();
-  const { seen, draft, isSaving: saving = false, failure = merger } = typing;
+  const { seen, draft, sent, failure = merger } = typing;
+  const saving = sent !== undefined;
   const base = seen.state;
   const problem = problemWith(draft);
   const calls = [...view.state.calls.values()];
 
-  function keep(next: QuayTyping) {
-    const isChanged = JSON.stringify(next.draft) !== JSON.stringify(draftOf(next.seen.state));
-    editor.keepQuayDraft(board.id, isChanged ? next : undefined);
-  }
-  const setDraft = (changed: QuayDraft) => keep({ seen, draft: changed });
+  const keep = (next: QuayTyping) => editor.keepQuayDraft(board.id, () => unlessBlank(next));
+  const setDraft = (changed: QuayDraft) => keep({ seen, draft: changed, sent });
   const onClose = () => editor.setEquipping((open) => (open === board.id ? undefined : open));
 
   function discard() {
-    editor.keepQuayDraft(board.id, undefined);
+    editor.keepQuayDraft(board.id, () => undefined);
     onClose();
   }
 
   async function save(event: FormEvent) {
     event.preventDefault();
+    if (saving) return;
     const now = board.current();
     // The form may show an edit that was pending when it was filled, and has been rejected since.
     const isStale =
-      seen.pending.some(({ edit }) => !["pending", "confirmed"].includes(edit.state.status)) &&
-      JSON.stringify(draftOf(base)) !== JSON.stringify(draftOf(now.state));
+      seen.pending.some(
+        ({ edit }) => edit && !["pending", "confirmed"].includes(edit.state.status),
+      ) && JSON.stringify(draftOf(base)) !== JSON.stringify(draftOf(now.state));
     const ops =
       isStale || changesAnother(draft, seen, now) ? undefined : opsFor(draft, base, now.state);
     if (ops === undefined) {
@@ -54,12 +55,18 @@ export function QuayForm({ board, editor }: { board: PlanBoard; editor: Editor }
     }
     if (ops.length === 0) return discard();
     setMerger(undefined);
-    keep({ seen, draft, isSaving: true });
-    const outcome = await editor.send(board, ops).outcome;
-    if (outcome.status === "confirmed") return discard();
+    keep({ seen, draft, sent: draft });
+    const edit = editor.send(board, ops);
+    keepSentForm(edit, typing);
+    const outcome = await edit.outcome;
     const notice =
       outcome.status === "rejected" && explain(outcome, board.current().state, undefined);
-    keep({ seen, draft, failure: notice ? `${notice.title}. ${notice.detail}` : outcome.message });
+    const left = editor.keepQuayDraft(board.id, (latest = typing) => {
+      if (outcome.status === "confirmed") return sinceSaved(latest, outcome.seqs[board.id] ?? 0);
+      const failure = notice ? `${notice.title}. ${notice.detail}` : outcome.message;
+      return unlessBlank({ seen, draft: latest.draft, failure });
+    });
+    if (outcome.status === "confirmed" && left === undefined) onClose();
   }
 
   return (
@@ -69,7 +76,7 @@ export function QuayForm({ board, editor }: { board: PlanBoard; editor: Editor }
         <IconButton icon={X} label="Close" onClick={onClose} />
       </header>
       <form className="quay" onSubmit={save}>
-        <fieldset className="body" disabled={saving}>
+        <fieldset className="body">
           <label className="field">
             Time zone of the port
             <select
@@ -111,8 +118,6 @@ export function QuayForm({ board, editor }: { board: PlanBoard; editor: Editor }
             type="submit"
             className="button primary"
             disabled={saving || problem !== undefined || !editor.canEdit(board)}
-            // A double click must not save a merged form that nobody has read.
-            onClick={(event) => event.detail > 1 && event.preventDefault()}
           >
             {saving ? "Saving…" : "Save"}
           </button>

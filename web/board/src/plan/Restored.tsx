@@ -1,5 +1,5 @@
 import type { Edit } from "@tessera/client";
-import { useClient } from "@tessera/client/react";
+import { useClient, useConnection, useUnanswered } from "@tessera/client/react";
 import { X } from "lucide-react";
 import { useEffect, useState } from "react";
 import { count, IconButton } from "../shell/widgets.tsx";
@@ -7,8 +7,15 @@ import { recover } from "./inherited.ts";
 
 const MAX_LISTED = 5;
 
+interface Props {
+  readonly edits: readonly Edit[];
+  readonly unstored: number;
+  /** Whether an open board is out of reach. */
+  readonly isStalled: boolean;
+}
+
 /** Reports what became of the edits that an earlier page left, whichever boards are open now. */
-export function Restored({ edits, unstored }: { edits: readonly Edit[]; unstored: number }) {
+export function Restored({ edits, unstored, isStalled }: Props) {
   const client = useClient();
   const [saved, setSaved] = useState(0);
   const [troubles, setTroubles] = useState<readonly string[]>([]);
@@ -24,6 +31,11 @@ export function Restored({ edits, unstored }: { edits: readonly Edit[]; unstored
 
   const badNews = troubles.length + unstored;
   const news = badNews + (saved + troubles.length === edits.length ? saved : 0);
+  // Good news must not seem to speak of a later edit, or stay up through an outage.
+  const hasLaterEdit = useUnanswered().some((edit) => !edits.includes(edit));
+  const isOffline = useConnection().servers.length === 0;
+  const isGood = badNews === 0 && news !== dismissed;
+  if (isGood && (hasLaterEdit || isOffline || isStalled)) setDismissed(news);
   if (news === dismissed) return null;
   return (
     <div

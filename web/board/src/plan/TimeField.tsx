@@ -19,6 +19,8 @@ export function TimeField(props: {
     props.onChange(timeTypedInto(draft, edge, isTime ? time : text));
   }
 
+  const year = zone.distantYear(draft.call[edge]);
+  const isTypedFarOff = year !== undefined && year !== zone.distantYear(draft.base[edge]);
   return (
     <label className="field">
       <span>
@@ -27,9 +29,9 @@ export function TimeField(props: {
       <input
         type="datetime-local"
         value={draft.badTimes[edge] ?? zone.toField(draft.call[edge])}
-        readOnly={draft.isSaving}
         onChange={(event) => change(event.target.value)}
       />
+      {isTypedFarOff && <small className="notice warn">That is in {year}.</small>}
     </label>
   );
 }

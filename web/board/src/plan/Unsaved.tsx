@@ -3,15 +3,16 @@ import { useSyncExternalStore } from "react";
 import { titleOf } from "../shell/directory.ts";
 import { go, type Route } from "../shell/route.ts";
 import { nameOf } from "./describe.ts";
-import { hasTyping } from "./draft.ts";
+import { hasUnsent } from "./draft.ts";
 import type { Editor } from "./editor.ts";
+import { isUnsent } from "./quay-typing.ts";
 
 /** A button for each form that was left with typing in it, which opens that form again. */
 export function Unsaved({ editor, route }: { editor: Editor; route: Route }) {
   const { drafts, selection } = editor;
   const isOpen = (board: string) => route.boards.includes(board);
   const calls = useSyncExternalStore(drafts.subscribe, drafts.current)
-    .filter((draft) => hasTyping(draft) && !draft.isSaving)
+    .filter(hasUnsent)
     .filter(
       ({ board, call }) =>
         !(isOpen(board) && selection?.board === board && selection.id === call.id),
@@ -26,7 +27,7 @@ export function Unsaved({ editor, route }: { editor: Editor; route: Route }) {
       },
     }));
   const quays = [...editor.quayDrafts]
-    .filter(([, quay]) => !quay.isSaving)
+    .filter(([, quay]) => isUnsent(quay))
     .map(([board]) => ({
       key: board,
       board,

@@ -1,6 +1,6 @@
 import { berthPlan } from "@tessera/client/berth-plan";
 import { useClient } from "@tessera/client/react";
-import { useEffect, useState, useSyncExternalStore } from "react";
+import { useCallback, useEffect, useState, useSyncExternalStore } from "react";
 import type { PlanBoard } from "./moves.ts";
 
 /** Live copies of these boards. One that stays open while its neighbour changes keeps its copy. */
@@ -23,6 +23,23 @@ export function useOpenBoards(ids: readonly string[]): readonly PlanBoard[] {
     [open],
   );
   return boards;
+}
+
+/** Reads one value from all of the boards, and renders again when it changes. */
+export function useReading<T extends string | boolean>(
+  boards: readonly PlanBoard[],
+  read: () => T,
+): T {
+  const subscribe = useCallback(
+    (listener: () => void) => {
+      const ends = boards.map((board) => board.subscribe(listener));
+      return () => {
+        for (const end of ends) end();
+      };
+    },
+    [boards],
+  );
+  return useSyncExternalStore(subscribe, read);
 }
 
 const never = () => () => {};

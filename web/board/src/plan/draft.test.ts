@@ -7,14 +7,16 @@ import {
 } from "@tessera/client/berth-plan";
 import { describe, expect, test } from "vitest";
 import {
+  answered,
+  type Doubt,
   type Draft,
   decided,
   draftFor,
-  followed,
   hasTyping,
   timeTypedInto,
   typedInto,
 } from "./draft.ts";
+import { followed } from "./following.ts";
 import { draftOf, opsFor, type Row } from "./quay.ts";
 import { carriedOver, changesAnother } from "./quay-clash.ts";
 import type { Seen } from "./renames.ts";
@@ -78,46 +80,59 @@ class Board {
   }
 }
 
+/** Such as "C3? Big C5": C3 has lost its name, and the planner is offered Big and C5. */
+const questionsOf = ({ doubts }: Draft) =>
+  doubts.map(({ name, choices }) => [`${name}?`, ...choices].join(" "));
+
 describe("a draft that has C2 and C3 instead of C1 and C2", () => {
   test.each([
-    ["C1>Big C2 C3 C4", "C2 C3"],
-    ["C1 C2 C3>Big C4", "C2 Big"],
-    ["C1 C2>Big C3>Huge C4", "Big Huge"],
-    ["C1 C2 C3>C4 C4>C3", "C2 C4"],
-    ["C1>C2 C2>C3 C3>C4 C4>C5", "C3 C4"],
-    ["C1>C3 C2 C3>C1 C4", "C2 C1"],
-    ["C4 C3 C2 C1", "C2 C3"],
-    ["C2>Big C3 C4 C1>Huge +C5", "Big C3"],
-    ["C1 C2 C3>Big C4 +C5", "C2 Big"],
-  ])("follows the cranes %s, and has %s", (rows, cranes) => {
+    ["C4 C3 C2 C1", "C2 C3", [], []],
+    ["C1 C2>Big C3 C4", "Big C3", [], []],
+    ["C1 C2 C3>Big C4", "C2", ["C3? Big"], []],
+    ["C1 C2 C4 +C5", "C2", ["C3? C5"], []],
+    ["C1 C2 C3>Big C4 +C5", "C2", ["C3? Big C5"], []],
+    ["C1 C2>Big C3>Huge C4", "Big", ["C3? Big Huge"], []],
+    ["C1 C2 C3>C4 C4>C3", "C2", ["C3? C4 C3"], []],
+    ["C1 C2 C4", "C2", ["C3?"], []],
+    ["C1 C2 C4>C3", "C2", ["C3? C3"], []],
+    ["C1>Big C2 C3 C4", "C2 C3", [], ["cranes"]],
+    ["C1>C3 C2 C3>C1 C4", "C2", ["C3? C3 C1"], ["cranes"]],
+    ["C2>Big C3 C4 C1>Huge +C5", "C3", ["C2? Big Huge C5"], ["cranes"]],
+  ])("after the cranes become %s has %s, and asks %s", (rows, cranes, questions, clashes) => {
     const board = new Board();
     const draft = followed(board.typing({ cranes: ["C2", "C3"] }), board.refit("cranes", rows));
-    expect([draft.call.cranes.join(" "), draft.clashes]).toEqual([cranes, []]);
+    expect([draft.call.cranes.join(" "), questionsOf(draft), draft.clashes]).toEqual([
+      cranes,
+      questions,
+      clashes,
+    ]);
   });
 
-  test.each(["C1 C2 C4", "C1 C2 C4>C3"])(
-    "says that it has lost C3 when the cranes become %s",
-    (rows) => {
-      const board = new Board();
-      const draft = followed(board.typing({ cranes: ["C2", "C3"] }), board.refit("cranes", rows));
-      expect(draft.call.cranes).toEqual(["C2"]);
-      expect(draft.remarks).toEqual(["Crane C3 has been removed or renamed. Check the cranes."]);
-    },
-  );
+  test("gets the crane that the planner picks", () => {
+    const board = new Board();
+    const draft = followed(
+      board.typing({ cranes: ["C2", "C3"] }),
+      board.refit("cranes", "C1 C2 C3>Big C4"),
+    );
+    expect(answered(draft, draft.doubts[0] as Doubt, "Big")).toMatchObject({
+      call: { cranes: ["C2", "Big"] },
+      doubts: [],
+    });
+  });
 
   test("loses C3 if that is removed, and another crane takes its name in a second edit", () => {
     const board = new Board();
     const typed = board.typing({ cranes: ["C2", "C3"] });
     board.refit("cranes", "C1 C2 C4");
     const draft = followed(typed, board.refit("cranes", "C1 C2 C4>C3"));
-    expect([draft.call.cranes, draft.remarks.length]).toEqual([["C2"], 1]);
+    expect([draft.call.cranes, questionsOf(draft)]).toEqual([["C2"], ["C3? C3"]]);
   });
 
   test("does not guess whether names were swapped in edits that it missed", () => {
     const board = new Board();
     const typed = board.typing({ cranes: ["C2", "C3"] });
     const draft = followed(typed, { ...board.refit("cranes", "C1 C2 C3>C4 C4>C3"), recent: [] });
-    expect([draft.call.cranes, draft.remarks.length]).toEqual([["C2"], 1]);
+    expect([draft.call.cranes, questionsOf(draft)]).toEqual([["C2"], ["C3? C4 C3"]]);
   });
 
   test("is not merged with the cranes of another berth", () => {
@@ -131,19 +146,44 @@ describe("a draft that has C2 and C3 instead of C1 and C2", () => {
   });
 });
 
-test("a booking follows its berth's new name, and has none if the berth is removed", () => {
+test("a booking whose berth has lost its name is offered the new names that still exist", () => {
   const board = new Board();
   const call = { ...board.typing({ berth: "B2", cranes: [] }).call, id: "new" };
   const renamed = followed(
     draftFor("north", board.view(), call, true),
     board.refit("berths", "B1 B2>Deep B3"),
   );
-  expect([renamed.call.berth, renamed.remarks, hasTyping(renamed)]).toEqual([
-    "Deep",
-    ["Berth B2 is now called Deep."],
+  expect([renamed.call.berth, questionsOf(renamed), hasTyping(renamed)]).toEqual([
+    "",
+    ["B2? Deep"],
     false,
   ]);
-  expect(followed(renamed, board.refit("berths", "B1 B3")).call.berth).toBe("");
+  expect(questionsOf(followed(renamed, board.refit("berths", "B1 B3")))).toEqual(["B2?"]);
+});
+
+describe("when a call is cancelled and its id is booked again", () => {
+  const cancel: PlanOp = { op: "cancel", id: "a" };
+  const booking = (vessel: string): PlanOp => ({
+    op: "book",
+    call: { id: "a", vessel, berth: "B1", start: 0, end: 9 },
+  });
+  const ways: Record<string, (draft: Draft, board: Board, book: PlanOp) => Draft> = {
+    "in two views": (draft, board, book) =>
+      followed(followed(draft, board.edit(cancel)), board.edit(book)),
+    "in one edit": (draft, board, book) => followed(draft, board.edit(cancel, book)),
+    "in edits that were missed": (draft, board, book) =>
+      followed(draft, { ...board.edit(cancel, book), recent: [] }),
+  };
+
+  test.each(Object.entries(ways))("%s, the typing stays with its own ship alone", (_, after) => {
+    const [other, same] = ["Petrel", "Aurora"].map((vessel) => {
+      const board = new Board();
+      return after(board.typing({ note: "Mine" }), board, booking(vessel));
+    });
+    expect(other).toMatchObject({ isGone: true, call: { vessel: "Aurora", note: "Mine" } });
+    expect(other?.call.id).not.toBe("a");
+    expect(same).toMatchObject({ isGone: false, call: { id: "a", note: "Mine" } });
+  });
 });
 
 test("changes to other parts of the call are taken in without a clash", () => {

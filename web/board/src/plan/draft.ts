@@ -1,14 +1,22 @@
-/** What a planner has typed into a call's panel, and how it follows the board until it is saved. */
+/** What a planner has typed into a call's panel. */
 
-import { type Amendment, type Call, changesBetween } from "@tessera/client/berth-plan";
+import type { Edit } from "@tessera/client";
+import { type Amendment, type Call, changesBetween, type Quay } from "@tessera/client/berth-plan";
 import { FIELD_BYTES, NAME_BYTES, NOTE_BYTES, tooLong } from "./limits.ts";
-import { rebased } from "./moves.ts";
-import { type Seen, successorIn } from "./renames.ts";
+import type { PastEdit, Seen } from "./renames.ts";
 
 /** A part of a call that two planners can disagree about. */
 export type Topic = Exclude<keyof Amendment, "fields"> | `field ${string}`;
 
 export type Edge = "start" | "end";
+
+/** A berth or crane that the planner chose, whose name is gone or may have passed to another. */
+export interface Doubt {
+  readonly list: keyof Quay;
+  readonly name: string;
+  /** The names that it may have now. */
+  readonly choices: readonly string[];
+}
 
 export interface Draft {
   readonly board: string;
@@ -20,8 +28,21 @@ export interface Draft {
   readonly call: Call;
   /** What a time's field holds while that is no time. `call` then has the last time that it held. */
   readonly badTimes: { readonly [edge in Edge]?: string | undefined };
+  /** The text in "Add a field". */
+  readonly newField: string;
+  /** The fields that have been added, and have had no value yet. */
+  readonly blankFields: readonly string[];
   readonly isBooking: boolean;
-  readonly isSaving: boolean;
+  /** The call as it is being saved, if it is. Typing goes on in `call`. */
+  readonly sent?: Call | undefined;
+  /** The planner's own moves between boards that have carried the draft here. */
+  readonly moves: readonly Edit[];
+  /** Whether the call is no longer on the board. Its typing cannot be saved there. */
+  readonly isGone: boolean;
+  /** The edit that took the call off the board, or may have. Its id may mean another ship since. */
+  readonly removal?: PastEdit | "unseen" | undefined;
+  /** The planner must answer these before saving. */
+  readonly doubts: readonly Doubt[];
   /** What has been both typed here and saved by another edit. The planner must choose before saving. */
   readonly clashes: readonly Topic[];
   /** What the page has changed in the draft, in sentences. */
@@ -35,8 +56,12 @@ export function draftFor(board: string, seen: Seen, call: Call, isBooking = fals
     base: call,
     call,
     badTimes: {},
+    newField: "",
+    blankFields: [],
     isBooking,
-    isSaving: false,
+    moves: [],
+    isGone: false,
+    doubts: [],
     clashes: [],
     remarks: [],
   };
@@ -47,7 +72,31 @@ export function hasBadTime({ badTimes }: Draft): boolean {
 }
 
 export function hasTyping(draft: Draft): boolean {
-  return hasBadTime(draft) || Object.keys(changesBetween(draft.base, draft.call)).length > 0;
+  return (
+    hasBadTime(draft) ||
+    unfinishedFields(draft).length > 0 ||
+    (!draft.isBooking && draft.doubts.length > 0) ||
+    Object.keys(changesBetween(draft.base, draft.call)).length > 0
+  );
+}
+
+/** The names of new fields that have no value. An edit cannot hold them. */
+export function unfinishedFields({ blankFields, newField }: Draft): string[] {
+  return [...blankFields, newField.trim()].filter(Boolean);
+}
+
+/** Returns the draft as it is once its pending save, if any, is confirmed. */
+export function sinceSent(draft: Draft): Draft {
+  return draft.sent ? { ...draft, base: draft.sent, sent: undefined, isBooking: false } : draft;
+}
+
+/** Whether it has typing that is in no edit yet. */
+export function hasUnsent(draft: Draft): boolean {
+  return hasTyping(sinceSent(draft));
+}
+
+export function isMoving({ moves }: Draft): boolean {
+  return moves.some(({ state }) => state.status === "pending");
 }
 
 /** Returns what must be put right before the draft can be saved, if anything. */
@@ -57,6 +106,8 @@ export function problemWith(draft: Draft): string | undefined {
     const edge = badTimes.start === undefined ? "departure" : "arrival";
     return `The ${edge} is incomplete, or there is no such time.`;
   }
+  if (call.vessel !== draft.base.vessel && call.vessel !== "" && call.vessel.trim() === "")
+    return "The vessel’s name is only spaces. Give it a name, or empty it to close the berth.";
   if (call.start >= call.end) return "The departure must come after the arrival.";
   return [
     tooLong("The vessel’s name", call.vessel, NAME_BYTES),
@@ -70,7 +121,8 @@ export function problemWith(draft: Draft): string | undefined {
 
 export function typedInto(draft: Draft, set: Amendment): Draft {
   const call = { ...draft.call, ...set };
-  const next = { ...draft, call };
+  const blankFields = draft.blankFields.filter((name) => !Object.hasOwn(call.fields ?? {}, name));
+  const next = { ...draft, call, blankFields };
   return { ...next, clashes: draft.clashes.filter((it) => isTyped(next, it)) };
 }
 
@@ -81,7 +133,7 @@ export function timeTypedInto(draft: Draft, edge: Edge, time: number | string): 
   return typedInto({ ...draft, badTimes }, isTime ? { [edge]: time } : {});
 }
 
-function isTyped({ base, call, badTimes }: Draft, topic: Topic): boolean {
+export function isTyped({ base, call, badTimes }: Draft, topic: Topic): boolean {
   return differ(base, call, topic) || (isEdge(topic) && badTimes[topic] !== undefined);
 }
 
@@ -94,76 +146,20 @@ export function decided(draft: Draft, topic: Topic, winner: "typed" | "saved"): 
   if (winner === "typed") return { ...draft, clashes: draft.clashes.filter((it) => it !== topic) };
   if (isEdge(topic)) return timeTypedInto(draft, topic, draft.base[topic]);
   const [name, value] = [fieldNameOf(topic), valueIn(draft.base, topic)];
-  if (name === undefined) return typedInto(draft, { [topic]: value });
+  const doubts = draft.doubts.filter(({ list }) => list !== (topic === "berth" ? "berths" : topic));
+  if (name === undefined) return typedInto({ ...draft, doubts }, { [topic]: value });
   const others = Object.entries(draft.call.fields ?? {}).filter(([each]) => each !== name);
   return typedInto(draft, {
     fields: Object.fromEntries(value ? [...others, [name, String(value)]] : others),
   });
 }
 
-/**
- * Returns the draft as it stands in a later view. A draft that is being saved stays as it is: the
- * view shows its own pending edit, which would leave it nothing to keep if that is rejected.
- */
-export function followed(draft: Draft, view: Seen): Draft {
-  if (draft.isSaving || draft.seen === view || view.seq < 0) return draft;
-  const next = renamed(draft, view);
-  const stored = view.state.calls.get(draft.call.id);
-  return stored === undefined || stored === next.base ? next : merged(next, stored);
-}
-
-function renamed(draft: Draft, seen: Seen): Draft {
-  const berthOf = successorIn("berths", draft.seen, seen);
-  const craneOf = successorIn("cranes", draft.seen, seen);
-  const { base, call } = draft;
-  const news = [
-    ...[base.berth, call.berth].map((name) => name && remarkOn("Berth", name, berthOf(name))),
-    ...[...base.cranes, ...call.cranes].map((name) => remarkOn("Crane", name, craneOf(name))),
-  ].filter(Boolean);
-  if (news.length === 0) return { ...draft, seen };
-  const withNewNames = (each: Call): Call => ({
-    ...each,
-    berth: berthOf(each.berth) ?? "",
-    cranes: each.cranes.flatMap((crane) => craneOf(crane) ?? []),
-  });
-  const remarks = [...new Set([...draft.remarks, ...news])];
-  return { ...draft, seen, base: withNewNames(base), call: withNewNames(call), remarks };
-}
-
-function remarkOn(noun: string, was: string, name: string | undefined): string {
-  if (name === was) return "";
-  return name === undefined
-    ? `${noun} ${was} has been removed or renamed. Check the ${noun.toLowerCase()}s.`
-    : `${noun} ${was} is now called ${name}.`;
-}
-
-function merged(draft: Draft, stored: Call): Draft {
-  const { base, call } = draft;
-  const typed = changesBetween(base, call);
-  // Cranes are merged one by one, unless the two sets were chosen for different berths.
-  const areRivals = call.berth !== base.berth || stored.berth !== base.berth;
-  const cranes = areRivals && typed.cranes && { cranes: typed.cranes };
-  const topics: Topic[] = [
-    ...(["vessel", "berth", "start", "end", "note"] as const),
-    ...(areRivals ? (["cranes"] as const) : []),
-    ...Object.keys({ ...base.fields, ...call.fields }).map((name) => `field ${name}` as const),
-  ];
-  const both = topics.filter((it) => isTyped(draft, it) && differ(base, stored, it));
-  const clashes = [...new Set([...draft.clashes, ...both])];
-  return typedInto(
-    { ...draft, base: stored, call: stored, isBooking: false, clashes },
-    { ...rebased(typed, base, stored), ...cranes },
-  );
-}
-
-/** Puts a draft's typing into one on another board, where its berth and cranes mean nothing. */
-export function carried({ base, call, clashes, badTimes }: Draft, onto: Draft): Draft {
-  const { berth, cranes, ...portable } = changesBetween(base, call);
-  const remarks = berth !== undefined || cranes ? ["The move has set the berth and cranes."] : [];
-  return typedInto(
-    { ...onto, badTimes, clashes: [...new Set([...onto.clashes, ...clashes])], remarks },
-    portable,
-  );
+/** Ends a doubt with one of its choices, or without that crane. */
+export function answered(draft: Draft, doubt: Doubt, name: string | undefined): Draft {
+  const next = { ...draft, doubts: draft.doubts.filter((each) => each !== doubt) };
+  if (doubt.list === "berths") return typedInto(next, { berth: name ?? "" });
+  const isWanted = (crane: string) => crane === name || draft.call.cranes.includes(crane);
+  return name ? typedInto(next, { cranes: draft.seen.state.cranes.filter(isWanted) }) : next;
 }
 
 export function fieldNameOf(topic: Topic): string | undefined {
@@ -176,6 +172,6 @@ export function valueIn(call: Call, topic: Topic): string | number | readonly st
   return new Map(Object.entries(call.fields ?? {})).get(name) ?? "";
 }
 
-function differ(a: Call, b: Call, topic: Topic): boolean {
+export function differ(a: Call, b: Call, topic: Topic): boolean {
   return JSON.stringify(valueIn(a, topic)) !== JSON.stringify(valueIn(b, topic));
 }

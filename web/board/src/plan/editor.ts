@@ -7,10 +7,13 @@ import { useCallback, useEffect, useLayoutEffect, useReducer, useState } from "r
 import { type Lanes, timeAt, type Viewport, xOf } from "../chart/geometry.ts";
 import { useExpiring } from "../shell/hooks.ts";
 import type { Session } from "../shell/session.ts";
+import { nameOf } from "./describe.ts";
 import { draftFor } from "./draft.ts";
-import { recover } from "./inherited.ts";
+import type { Selection } from "./drafts.ts";
+import { type Recovered, recover } from "./inherited.ts";
 import { callsNamedBy, opsOf, type PlanBoard, type Proposal, partsOf } from "./moves.ts";
 import {
+  berthShortageOf,
   conflictTargetsOf,
   craneShortageOf,
   explainObstacle,
@@ -19,6 +22,7 @@ import {
   troubleOf,
   withEdit,
 } from "./outcomes.ts";
+import { takeSentForm } from "./quay-typing.ts";
 import { useTyping } from "./typing.ts";
 import { type Direction, UndoStacks } from "./undo.ts";
 
@@ -30,15 +34,6 @@ export interface Surface {
   readonly frame: HTMLElement;
   /** The part that holds the lanes. */
   readonly water: HTMLElement;
-}
-
-export interface Selection {
-  readonly board: string;
-  readonly id: string;
-  /** The field to put the focus in. */
-  readonly focus?: "vessel" | "cranes" | undefined;
-  /** The call was picked in the search field, for which a Backspace may still be meant. */
-  readonly isFound?: boolean;
 }
 
 /** A proposal that is drawn on a chart, but not yet sent. */
@@ -59,6 +54,12 @@ function aroundNow(pxPerHour: number): Viewport {
   return { pxPerHour, start: timeAt({ pxPerHour, start: Date.now() / 1000 }, -NOW_PX) };
 }
 
+function isInSight({ frame, lanes, width }: Surface, view: Viewport, call: Call): boolean {
+  const top = lanes.berthTop(call.berth) - frame.scrollTop;
+  const isInTime = xOf(view, call.end) > 0 && xOf(view, call.start) < width;
+  return isInTime && top > -lanes.berthHeight && top < frame.clientHeight - lanes.berthHeight / 2;
+}
+
 export function useEditor(
   boards: readonly PlanBoard[],
   session: Session,
@@ -68,16 +69,17 @@ export function useEditor(
   // Both boards show the same times, so that a ship's place reads straight across.
   const [view, setView] = useState(() => aroundNow(11));
   const [surfaces] = useState(() => new Map<string, Surface>());
-  const [selection, setSelection] = useState<Selection>();
   /** The board whose form of berths and cranes is open. */
   const [equipping, setEquipping] = useState<string>();
-  const typing = useTyping(boards, selection);
+  const typing = useTyping(boards);
+  const { drafts, selection, keepQuayDraft } = typing;
   const [preview, setShownPreview] = useState<Preview>();
   const [rejection, setRejection] = useExpiring<Rejection>(9000);
   const [notice, setNotice] = useExpiring<Notice>(9000);
   // An edit may fail long after it was made, when nobody is looking, so these notices stay.
   const [failures, setFailures] = useState<readonly Notice[]>([]);
-  const [confirmed = [], setConfirmed] = useExpiring<readonly Selection[]>(1600);
+  const [confirmed = [], setConfirmed] =
+    useExpiring<readonly Pick<Selection, "board" | "id">[]>(1600);
   const [stacks] = useState(() => new UndoStacks(client));
   const [, onStacksChanged] = useReducer((changes: number) => changes + 1, 0);
 
@@ -111,18 +113,23 @@ export function useEditor(
     }
   }, [revealed, surfaces]);
 
-  const { drafts } = typing;
+  const bringBack = useCallback(
+    (left: Recovered | undefined) => {
+      const { draft, quay } = left ?? {};
+      if (draft) drafts.restore(draft);
+      if (quay) keepQuayDraft(quay.board, (newer) => newer ?? quay.typing);
+    },
+    [drafts, keepQuayDraft],
+  );
   useEffect(() => {
-    for (const edit of restored) {
-      void recover(client, edit).then((left) => left?.draft && drafts.restore(left.draft));
-    }
-  }, [client, restored, drafts]);
+    for (const edit of restored) void recover(client, edit).then(bringBack);
+  }, [client, restored, bringBack]);
 
   /** Reports an edit that the client has taken over from a tab that closed. */
   async function onAdoptedTrouble(edit: Edit) {
     const left = await recover(client, edit);
     if (left === undefined) return;
-    if (left.draft) drafts.restore(left.draft);
+    bringBack(left);
     setFailures((earlier) => [
       ...earlier,
       { title: "An edit from a closed tab", detail: left.report },
@@ -131,6 +138,7 @@ export function useEditor(
 
   useOutcomes((edit, outcome) => {
     if (outcome.status === "confirmed") {
+      takeSentForm(edit);
       setConfirmed(
         edit.parts.flatMap(({ board, ops }) =>
           callsNamedBy(ops as PlanOp[]).map((id) => ({ board, id })),
@@ -140,15 +148,12 @@ export function useEditor(
     }
     if (restored.includes(edit)) return; // `Restored` reports these.
     if (!own.has(edit)) return void onAdoptedTrouble(edit);
+    takeSentForm(edit);
     const trouble = troubleOf(edit, outcome, boards);
-    const { home, wanted } = "anchor" in trouble ? trouble : {};
-    if (home && selection?.board === wanted?.board && selection?.id === wanted?.call.id) {
-      setSelection({ board: home.board, id: home.call.id });
-    }
     setNotice(undefined);
     const refused = refusedReversal(edit, trouble);
-    const isInSight = !document.hidden && edit.parts.every(({ board }) => surfaces.has(board));
-    if (!isInSight || (outcome.status !== "rejected" && !refused)) {
+    const isWatched = !document.hidden && edit.parts.every(({ board }) => surfaces.has(board));
+    if (!isWatched || (outcome.status !== "rejected" && !refused)) {
       const unsaved = outcome.status === "unknown" ? undefined : edit;
       const failure = refused ?? { ...withEdit(trouble, edit, boards), unsaved };
       setFailures((earlier) => [...earlier, failure]);
@@ -185,13 +190,18 @@ export function useEditor(
     setRejection(undefined);
     setNotice(undefined);
     onStacksChanged();
-    void drafts.accompany(edit, boards);
+    void drafts.accompany(edit);
   }
 
   function sent(edit: Edit): Edit {
     stacks.record(edit);
     onSent(edit);
     return edit;
+  }
+
+  function cancelCall(board: PlanBoard, call: Call) {
+    drafts.select(undefined);
+    sent(board.edit(cancel(call)));
   }
 
   /** Returns undefined when there is nothing to take back. */
@@ -218,7 +228,6 @@ export function useEditor(
     surfaces,
     view,
     setView,
-    selection,
     preview,
     setPreview,
     rejection,
@@ -247,32 +256,27 @@ export function useEditor(
     },
 
     select(board: Pick<PlanBoard, "id">, id: string | undefined, focus?: Selection["focus"]) {
-      setSelection(id === undefined ? undefined : { board: board.id, id, focus });
+      drafts.select(id === undefined ? undefined : { board: board.id, id, focus });
     },
 
     selectFound: (board: PlanBoard, id: string) =>
-      setSelection({ board: board.id, id, isFound: true }),
+      drafts.select({ board: board.id, id, isFound: true }),
 
     startBooking(board: PlanBoard, call: Call) {
       if (!canEdit(board)) return;
       drafts.put(draftFor(board.id, board.current(), call, true));
-      setSelection({ board: board.id, id: call.id, focus: "vessel" });
+      drafts.select({ board: board.id, id: call.id, focus: "vessel" });
       reveal(board.id, call);
     },
 
-    /** Undefined if the proposal changes nothing. Across two boards it is still one edit. */
+    /** Undefined if the proposal changes nothing, or cannot be made. Across two boards it is still one edit. */
     submit(proposal: Proposal): Edit | undefined {
-      const { to, call, was } = proposal;
+      if (proposal.quay.berths.length === 0) {
+        setNotice(berthShortageOf(proposal));
+        return undefined;
+      }
       const parts = partsOf(proposal);
       if (parts.length === 0) return undefined;
-      if (
-        was &&
-        was.board !== to &&
-        selection?.board === was.board.id &&
-        selection.id === was.call.id
-      ) {
-        setSelection({ board: to.id, id: call.id });
-      }
       const edit = sent(client.edit(...parts));
       setNotice(craneShortageOf(proposal));
       return edit;
@@ -280,9 +284,17 @@ export function useEditor(
 
     send: (board: PlanBoard, ops: readonly PlanOp[]) => sent(board.edit(...ops)),
 
-    cancel(board: PlanBoard, call: Call) {
-      setSelection(undefined);
-      sent(board.edit(cancel(call)));
+    cancel: cancelCall,
+
+    /** A stray key must not cancel a call that nobody is looking at. */
+    cancelIfInSight(board: PlanBoard, call: Call) {
+      const surface = surfaces.get(board.id);
+      if (surface && isInSight(surface, view, call)) return cancelCall(board, call);
+      reveal(board.id, call);
+      setNotice({
+        title: `${nameOf(call)} was out of sight`,
+        detail: "It has not been cancelled. Press the key again to cancel it.",
+      });
     },
   };
 }

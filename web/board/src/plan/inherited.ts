@@ -5,8 +5,9 @@ import { berthPlan, type Call, type PlanOp } from "@tessera/client/berth-plan";
 import { zoneOf } from "../chart/time.ts";
 import { describeEdit, describeUnsaved, namesIn } from "./describe.ts";
 import { type Draft, draftFor, typedInto } from "./draft.ts";
-import { callsNamedBy, type PlanView, wantedBy } from "./moves.ts";
+import { callsNamedBy, type PlanBoard, type PlanView, wantedBy } from "./moves.ts";
 import { explain } from "./outcomes.ts";
+import { type QuayTyping, takeSentForm } from "./quay-typing.ts";
 
 const CHECK_QUAY = "Check the berth and cranes.";
 
@@ -15,25 +16,56 @@ export interface Recovered {
   readonly report: string;
   /** What had been typed into a call's panel for it. */
   readonly draft: Draft | undefined;
+  /** The form of berths and cranes that it was made from. */
+  readonly quay: { readonly board: string; readonly typing: QuayTyping } | undefined;
 }
 
-export async function recover(client: Client, edit: Edit): Promise<Recovered | undefined> {
+const recoveries = new WeakMap<Edit, Promise<Recovered | undefined>>();
+
+/** Resolves with undefined if the edit is confirmed. All callers get the same answer. */
+export function recover(client: Client, edit: Edit): Promise<Recovered | undefined> {
+  const recovery = recoveries.get(edit) ?? recoverOnce(client, edit);
+  recoveries.set(edit, recovery);
+  return recovery;
+}
+
+async function recoverOnce(client: Client, edit: Edit): Promise<Recovered | undefined> {
   const outcome = await edit.outcome;
   const part = edit.parts.at(-1);
+  const form = takeSentForm(edit);
   if (outcome.status === "confirmed" || part === undefined) return undefined;
   const board = client.open(part.board, berthPlan);
   const view = await board.ready().catch(() => undefined);
+  const [plan, ops] = [view?.state, part.ops as readonly PlanOp[]];
+  const isOwn = await keepsItsId(board, ops[0]);
   board.close();
 
-  const [plan, ops] = [view?.state, part.ops as readonly PlanOp[]];
-  const own = plan?.calls.get(callsNamedBy(ops)[0] ?? "");
-  const { detail } = describeEdit(ops, [], namesIn(plan), zoneOf(plan));
-  const notice = outcome.status === "rejected" && explain(outcome, plan, own);
+  const names = namesIn(isOwn ? plan : undefined);
+  const own = isOwn ? plan?.calls.get(callsNamedBy(ops)[0] ?? "") : undefined;
+  const { detail } = describeEdit(ops, [], names, zoneOf(plan));
+  const notice = outcome.status === "rejected" && explain(outcome, isOwn ? plan : undefined, own);
   const why = notice ? `${notice.title}. ${notice.detail}` : outcome.message;
   return {
-    report: `${describeUnsaved(edit, namesIn(plan))}${detail && ` (${detail})`}. ${why}`,
-    draft: view && edit.parts.length === 1 ? draftOf(part.board, view, ops) : undefined,
+    report: `${describeUnsaved(edit, names)}${detail && ` (${detail})`}. ${why}`,
+    draft: view && isOwn && edit.parts.length === 1 ? draftOf(part.board, view, ops) : undefined,
+    quay: form && {
+      board: part.board,
+      typing: { ...form, failure: "This was not saved before the page closed." },
+    },
   };
+}
+
+/** Returns false if the history shows that the call which is amended has left its id to another. */
+async function keepsItsId(board: PlanBoard, op: PlanOp | undefined): Promise<boolean> {
+  if (op?.op !== "amend" || op.ifVersion === undefined) return true;
+  const through = board.current().state.calls.get(op.id)?.version ?? 0;
+  for (let after = op.ifVersion; after >= 0 && after < through; ) {
+    const page = await board.history(after).catch(() => []);
+    if (page.some(({ ops }) => ops.some((it) => it.op === "cancel" && it.id === op.id)))
+      return false;
+    after = page.at(-1)?.seq ?? through;
+  }
+  return true;
 }
 
 function draftOf(board: string, view: PlanView, ops: readonly PlanOp[]): Draft | undefined {

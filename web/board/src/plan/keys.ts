@@ -40,14 +40,16 @@ export function onChartKey(event: KeyboardEvent, board: PlanBoard, editor: Edito
   }
   if (call === undefined || !editor.canEdit(board)) return false;
   if (event.key === "Backspace" && editor.selection?.isFound) return false;
+  // Only the keys that nudge a ship may repeat.
+  if (event.repeat && ["m", "Delete", "Backspace"].includes(event.key)) return true;
 
   if (event.key === "Enter") editor.select(board, call.id, "vessel");
   else if (event.key === "c") editor.select(board, call.id, "cranes");
-  else if (event.key === "Delete" || event.key === "Backspace") editor.cancel(board, call);
+  else if (event.key === "Delete" || event.key === "Backspace") editor.cancelIfInSight(board, call);
   else {
     const proposal = proposalFor(event.key, board, call, editor);
     if (proposal === undefined) return false;
-    editor.submit(proposal);
+    if (editor.submit(proposal) === undefined) return true;
     editor.reveal(proposal.to.id, proposal.call);
     editor.surfaces.get(proposal.to.id)?.frame.focus();
   }

@@ -204,7 +204,7 @@ function nearestCranes(plan: Plan, stay: Stay, count: number, except?: string): 
   return chosen.sort((a, b) => a.place - b.place).map(({ crane }) => crane);
 }
 
-function freshId(): string {
+export function freshId(): string {
   return Array.from(crypto.getRandomValues(new Uint32Array(2)), (n) => n.toString(36)).join("");
 }
 

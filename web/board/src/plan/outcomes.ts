@@ -47,7 +47,8 @@ export function conflictTargetsOf({ hit }: Conflict, own: string | undefined) {
 export function explain(conflict: Conflict, plan: Plan | undefined, own: Call | undefined): Notice {
   const { call, berth, crane } = conflictTargetsOf(conflict, own?.id);
   const other = call === undefined ? undefined : plan?.calls.get(call);
-  const name = nameOf(own ?? other ?? { vessel: "That call" });
+  // An edit of several calls, such as a rename, can fail over one that is not its first.
+  const name = nameOf((call === undefined ? own : other) ?? { vessel: "That call" });
   const zone = zoneOf(plan);
   const piece = berth ? `Berth ${berth}` : crane && `Crane ${crane}`;
   switch (conflict.reason) {
@@ -76,6 +77,13 @@ export function explain(conflict: Conflict, plan: Plan | undefined, own: Call | 
         title: "That call is gone",
         detail: "Someone has cancelled it or moved it to another board.",
       };
+    case "exists":
+      return piece
+        ? { title: `${piece} exists already`, detail: "Someone has added it meanwhile." }
+        : {
+            title: "Someone was quicker",
+            detail: "A call with the same id has been booked there. Have a look, and try again.",
+          };
     case "held":
       return {
         title: "A move is under way",
@@ -164,6 +172,13 @@ export function explainObstacle(obstacle: Obstacle, open: readonly PlanBoard[]):
     case "waiting":
       return { title: "The last attempt is still pending", detail: "Wait for its answer." };
   }
+}
+
+export function berthShortageOf({ to, call }: Proposal): Notice {
+  return {
+    title: `${titleOf(to.id)} has no berths yet`,
+    detail: `Add one there first. ${nameOf(call)} stays where it is.`,
+  };
 }
 
 export function craneShortageOf({ to, call, was }: Proposal): Notice | undefined {

@@ -30,7 +30,7 @@ export function draftOf({ berths, cranes, timeZone = "" }: Plan): QuayDraft {
 }
 
 /** Only a name that has been typed is trimmed. */
-const savedName = ({ was, name }: Row) => (name === was ? name : name.trim());
+export const savedName = ({ was, name }: Row) => (name === was ? name : name.trim());
 
 const namesOf = (rows: readonly Row[]) => rows.map(savedName);
 
@@ -109,8 +109,8 @@ function listFor(
   const nameOf = renaming(rows, idOf);
   const names = ids.map(nameOf);
   const reused = names.filter((name, index) => name !== ids[index] && now.includes(name));
-  // The servers would not notice that a berth with calls is removed if another takes its name.
-  if (inUse.some((name) => !ids.includes(name) && reused.includes(name))) return undefined;
+  // A colleague has given a call to something that the form removes.
+  if (inUse.some((name) => !ids.includes(name))) return undefined;
   return new Set(names).size === names.length ? { names, reused } : undefined;
 }
 

@@ -1,61 +1,46 @@
-import { useEffect, useState } from "react";
-import { hasTyping } from "./draft.ts";
+import { useCallback, useEffect, useRef, useState, useSyncExternalStore } from "react";
+import { guardLeaving } from "../shell/leaving.ts";
+import { hasUnsent } from "./draft.ts";
 import { Drafts } from "./drafts.ts";
-import type { PlanBoard, PlanView } from "./moves.ts";
-import type { QuayDraft } from "./quay.ts";
-
-/** The form of berths and cranes, and the view that it was filled from. */
-export interface QuayTyping {
-  readonly seen: PlanView;
-  readonly draft: QuayDraft;
-  readonly isSaving?: boolean;
-  /** Why the last attempt to save it failed. */
-  readonly failure?: string;
-}
+import type { PlanBoard } from "./moves.ts";
+import { isUnsent, type QuayTyping } from "./quay-typing.ts";
 
 /** Keeps the typing of every form, open or not, and warns before the tab would lose it. */
-export function useTyping(
-  boards: readonly PlanBoard[],
-  selected: { readonly board: string; readonly id: string } | undefined,
-) {
+export function useTyping(boards: readonly PlanBoard[]) {
   const [drafts] = useState(() => new Drafts());
+  const selection = useSyncExternalStore(drafts.subscribe, drafts.selection);
   const [quayDrafts, setQuayDrafts] = useState<ReadonlyMap<string, QuayTyping>>(new Map());
+  // An outcome may come between a key and its render.
+  const quays = useRef(quayDrafts);
 
   useEffect(() => {
-    const ends = boards.flatMap((board) => {
-      const follow = () => drafts.follow(board);
-      follow();
-      return [board.subscribe(follow), board.onOwnEdit?.(follow)];
-    });
+    const follow = () => drafts.follow(boards);
+    follow();
+    const ends = boards.flatMap((board) => [board.subscribe(follow), board.onOwnEdit?.(follow)]);
     return () => {
       for (const end of ends) end?.();
     };
   }, [boards, drafts]);
 
-  useEffect(() => {
-    const shown = selected && drafts.find(selected.board, selected.id);
-    drafts.discard((draft) => draft !== shown && !draft.isSaving && !hasTyping(draft));
-  }, [selected, drafts]);
-
-  useEffect(() => {
+  useEffect(
     // An edit that is being saved is the client's: see `guardUnstored`.
-    const warn = (event: Event) => {
-      const hasUnsaved = drafts.current().some((draft) => hasTyping(draft) && !draft.isSaving);
-      if (hasUnsaved || [...quayDrafts.values()].some((quay) => !quay.isSaving))
-        event.preventDefault();
-    };
-    addEventListener("beforeunload", warn);
-    return () => removeEventListener("beforeunload", warn);
-  }, [drafts, quayDrafts]);
+    () =>
+      guardLeaving(
+        () => drafts.current().some(hasUnsent) || [...quays.current.values()].some(isUnsent),
+      ),
+    [drafts],
+  );
 
-  return {
-    drafts,
-    quayDrafts,
-    keepQuayDraft(board: string, typing: QuayTyping | undefined) {
-      setQuayDrafts((kept) => {
-        const others = [...kept].filter(([id]) => id !== board);
-        return new Map(typing ? [...others, [board, typing]] : others);
-      });
+  const keepQuayDraft = useCallback(
+    (board: string, change: (latest: QuayTyping | undefined) => QuayTyping | undefined) => {
+      const typing = change(quays.current.get(board));
+      const others = [...quays.current].filter(([id]) => id !== board);
+      quays.current = new Map(typing ? [...others, [board, typing]] : others);
+      setQuayDrafts(quays.current);
+      return typing;
     },
-  };
+    [],
+  );
+
+  return { drafts, selection, quayDrafts, keepQuayDraft };
 }

@@ -1,4 +1,5 @@
 import type { Client } from "@tessera/client";
+import { guardLeaving } from "../shell/leaving.ts";
 
 const KEY = "tessera.unstored";
 
@@ -8,9 +9,7 @@ const KEY = "tessera.unstored";
  */
 export function guardUnstored(client: Client): number {
   const unstored = () => client.unanswered.current().filter((edit) => !edit.isStored).length;
-  addEventListener("beforeunload", (event) => {
-    if (unstored() > 0) event.preventDefault();
-  });
+  guardLeaving(() => unstored() > 0);
   addEventListener("pagehide", () => {
     if (unstored() > 0) sessionStorage.setItem(KEY, String(unstored()));
   });

@@ -1,7 +1,25 @@
 import type { Call } from "@tessera/client/berth-plan";
 
+/** Letters that are no plain letter with an accent, as they are typed without them. */
+const SPELLINGS: Record<string, string> = {
+  æ: "ae",
+  œ: "oe",
+  ø: "o",
+  ß: "ss",
+  ł: "l",
+  đ: "d",
+  ð: "d",
+  þ: "th",
+  ı: "i",
+};
+
 /** Ignores case and accents, which planners type in different ways. */
-const folded = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+const folded = (text: string) =>
+  text
+    .normalize("NFD")
+    .replace(/\p{M}/gu, "")
+    .toLowerCase()
+    .replace(/\P{ASCII}/gu, (letter) => SPELLINGS[letter] ?? letter);
 
 /**
  * Returns the calls whose vessel, note or own fields hold every word of the query. Matches of the

@@ -14,6 +14,7 @@ import { BoardSearch } from "./BoardSearch.tsx";
 import { titleOf, useBoardIds } from "./directory.ts";
 import { Help } from "./Help.tsx";
 import { useShortcuts } from "./hooks.ts";
+import { agreesToLeave } from "./leaving.ts";
 import logo from "./logo.svg";
 import { go, hrefOf, type Route, useRoute } from "./route.ts";
 import { toggleTheme } from "./theme.ts";
@@ -39,6 +40,7 @@ export function App({ account, restored, unstored }: Props) {
   /** Which of the two places the search will fill. */
   const [searching, setSearching] = useState<number>();
   const [helping, setHelping] = useState(false);
+  const [isStalled, setStalled] = useState(false);
   const onFleet = route.page === "fleet" && session.admin;
   const [first] = route.boards;
 
@@ -100,7 +102,7 @@ export function App({ account, restored, unstored }: Props) {
       </header>
       <section className="banners" aria-label="Notices">
         <Renewal account={account} />
-        <Restored edits={restored} unstored={unstored} />
+        <Restored edits={restored} unstored={unstored} isStalled={isStalled} />
       </section>
       {onFleet ? (
         <Fleet route={route} session={session} dev={dev} onSearch={() => setSearching(0)} />
@@ -112,6 +114,7 @@ export function App({ account, restored, unstored }: Props) {
         route={route}
         session={session}
         isAway={onFleet || !first}
+        onStalled={setStalled}
         onSearch={setSearching}
       />
       {searching !== undefined && (
@@ -134,10 +137,16 @@ function FirstBoard({ route }: { route: Route }) {
     const board = ids?.find((id) => id === localStorage.getItem(LAST_BOARD)) ?? ids?.[0];
     if (board) location.replace(hrefOf({ ...route, boards: [board] }));
   }, [ids, route]);
+  const isEmpty = ids?.length === 0;
   return (
     <main>
-      <EmptyState icon={Anchor} title={ids?.length === 0 ? "No boards yet" : "Looking for boards…"}>
-        <p>{ids?.length === 0 ? "Boards that you may read will appear here." : problem}</p>
+      <EmptyState
+        icon={Anchor}
+        title={
+          problem ? "The boards can’t be listed" : isEmpty ? "No boards yet" : "Looking for boards…"
+        }
+      >
+        <p>{problem ?? (isEmpty && "Boards that you may read will appear here.")}</p>
       </EmptyState>
     </main>
   );
@@ -145,5 +154,6 @@ function FirstBoard({ route }: { route: Route }) {
 
 /** A tab that uses a pasted token also ends the browser's sign-in at the provider, if there is one. */
 async function signOut(account: Account): Promise<void> {
+  if (!agreesToLeave("Sign out, and lose what has not been saved?")) return;
   await (provider && (await provider.hasUser()) ? provider : account.supply).signOut();
 }

@@ -23,11 +23,18 @@ export function BoardSearch({ prompt, except, onPick, onClose }: Props) {
     <Picker
       {...{ prompt, query, found, onPick, onClose }}
       label="Find a board"
-      nothing={ids && "No board that you may read is called that."}
+      isLoading={!ids && !problem}
+      nothing={
+        problem
+          ? `The boards can’t be listed now: ${problem}`
+          : ids && "No board that you may read is called that."
+      }
       footer={
         ids
-          ? `${found.length.toLocaleString("en")} of ${count(ids.length, "board")}`
-          : (problem ?? "Loading…")
+          ? `${found.length.toLocaleString("en")} of ${count(ids.length, "board")}${problem ? ", when they were last listed" : ""}`
+          : problem
+            ? "Trying again…"
+            : "Loading…"
       }
       onQuery={setQuery}
       render={(id) => (

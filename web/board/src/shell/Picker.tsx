@@ -1,5 +1,5 @@
 import { CornerDownLeft, Search } from "lucide-react";
-import { type KeyboardEvent, type ReactNode, useState } from "react";
+import { type KeyboardEvent, type ReactNode, useEffect, useState } from "react";
 import { Dialog } from "./widgets.tsx";
 
 const MAX_SHOWN = 9;
@@ -13,6 +13,8 @@ interface Props<T> {
   /** Is shown if there are no matches. */
   readonly nothing: string | undefined;
   readonly footer: string;
+  /** There are no matches yet, so Enter waits for them. */
+  readonly isLoading?: boolean;
   render(item: T): ReactNode;
   onQuery(query: string): void;
   onPick(item: T): void;
@@ -31,9 +33,17 @@ export function Picker<T>(props: Props<T>) {
     props.onPick(item);
   }
 
+  const [isEntered, setEntered] = useState(false);
+  useEffect(() => {
+    if (!isEntered || props.isLoading) return;
+    setEntered(false);
+    pick(shown[active]);
+  });
+
   function onKeyDown(event: KeyboardEvent) {
     if (event.key === "ArrowDown") setActive(active + 1);
     else if (event.key === "ArrowUp") setActive(active - 1);
+    else if (event.key === "Enter" && props.isLoading) setEntered(true);
     else if (event.key === "Enter") pick(shown[active]);
     else return;
     event.preventDefault();
@@ -56,6 +66,7 @@ export function Picker<T>(props: Props<T>) {
           onChange={(event) => {
             props.onQuery(event.target.value);
             setActive(0);
+            setEntered(false);
           }}
         />
         <kbd>Esc</kbd>

@@ -40,7 +40,7 @@ export function Dialog(props: { label: string; onClose(): void; children: ReactN
       // Escape causes `cancel` at once, and `close` only with the next frame.
       onCancel={props.onClose}
       onClose={props.onClose}
-      onPointerDown={(event) => event.target === ref.current && props.onClose()}
+      onMouseDown={(event) => event.target === ref.current && props.onClose()}
     >
       {props.children}
     </dialog>
