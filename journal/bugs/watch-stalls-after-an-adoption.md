@@ -8,19 +8,16 @@ It was a known issue. A client had followed an era that `server adopt` then set 
 
 An era's range of numbers tells which directory has issued it. The adopting directory therefore cannot issue an era above the other side's, and a new era would also put a working board at risk.
 
+## A fix that was removed
+
+In format 12, a replica that found a watcher a whole range ahead multicast an entry that made `seq` jump past it. But a board cannot check what a watcher claims, so any reader could make `seq` jump, up to 64 times. Only the replay of that entry remains.
+
 ## Fix
 
-A replica that finds a watcher a whole range ahead of its board multicasts an entry that makes `seq` jump to the time in microseconds (`SeqRanges.firstPast`). Restored boards count in that way already, so later losses need no new rule. The watchers then get a snapshot.
-The entry has no effect unless the board is still at the `seq` that its sender had delivered, because a survivor takes all numbers before a jump for certain.
+Under the same conditions, the watch gets `ended` with the reason `ahead`, and the client libraries open it afresh. One stream still never goes back. The replica sends its verdict as a stall with a fixed text, which a server of format 12 can pass on.
+
+A watch is ended only in a cluster that has recovered its directory or adopted servers. Elsewhere a watcher that is so far ahead has probably reached servers that were declared lost, and it must go on looking for the later era.
 
 ## Test
 
-`OpenRecoveryIssuesTest.aWatchOfAnEraThatIsSetAsideGoesOn`, and `FenceTest.aWatchOfAnEraThatIsSetAsideGetsALaterSnapshotAndTheEditsAfterIt`.
-
-## Cost
-
-Format 12 has a new entry. A reader can cause a jump by inventing a `seq`. So only a cluster that has recovered its directory or adopted servers does this, and only on a board with fewer than 64 jumps.
-
-## What is left
-
-A later survivor that has missed the jump goes on below it, until a watcher causes the next. A read with such an `atLeast` causes none.
+`OpenRecoveryIssuesTest.aWatchOfAnEraThatIsSetAsideEnds` and `aWatcherWithAnInventedSeqDoesNotChangeTheBoard`.

@@ -58,7 +58,7 @@ The replay still lost the board of an app with one hold at a time, and replays o
 ### Redone edits
 
 The fix had caused three bugs, which have fixes: [redone moves rejected each other](../bugs/redone-move-rejects-itself.md), [one overwrote a newer edit](../bugs/redone-move-overwrites.md), and [a half that an operator had undone was finished](../bugs/undone-half-move-is-finished.md).
-A narrower case of the third is open, and so is [a reader's power to make `seq` jump](../bugs/watch-stalls-after-an-adoption.md#cost). The new answers to resends, the client libraries, mixed builds, repeated losses, users' apps and full disks were not tested.
+A narrower case of the third is open, and so is [a reader's power to make `seq` jump](../bugs/watch-stalls-after-an-adoption.md). The new answers to resends, the client libraries, mixed builds, repeated losses, users' apps and full disks were not tested.
 
 ### The clients
 

@@ -277,6 +277,21 @@ test("a board stays stalled while the majority is behind what it shows", async (
   expect(notes.current().status.kind).toBe("live");
 });
 
+test("a watch that is ended as ahead loads the board afresh, at its lower seq", async () => {
+  const era = 2 ** 40;
+  cluster.tamper = (it) => ("state" in it ? { ...it, seq: era } : it);
+  const notes = await openNotes();
+  expect(notes.current().seq).toBe(era);
+
+  cluster.tamper = (it) => it;
+  cluster.endAsAhead("notes");
+  await world.run(1_000);
+  notes.edit(APPEND);
+  await world.run(1_000);
+
+  expect(notes.current()).toMatchObject({ status: { kind: "live" }, seq: 1, pending: [] });
+});
+
 describe("after a reload, a board is never live without the edits that were confirmed before", () => {
   async function reopen() {
     const before = await openNotes();

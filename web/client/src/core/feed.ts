@@ -103,6 +103,12 @@ export class Feed {
     this.#interrupt();
   }
 
+  /** Does the same, for a copy that must be loaded from the majority again. */
+  reload(): void {
+    this.#hasMetMajority = false;
+    this.#interrupt();
+  }
+
   close(): void {
     this.#closed = true;
     this.#interrupt();

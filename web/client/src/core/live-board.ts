@@ -89,14 +89,21 @@ export class LiveBoard<State, Op> implements FeedOwner {
   }
 
   position(): { after: number } | { atLeast: number } {
-    const { seq, expected } = this.replica;
-    const isSound = seq >= 0 && expected === undefined;
+    const { seq, expected, isSetAside } = this.replica;
+    const isSound = seq >= 0 && expected === undefined && !isSetAside;
     return isSound ? { after: seq } : { atLeast: this.#outbox.seen(this.#id) };
   }
 
   onEvent(event: Event): void {
     if (event.type === "presence") {
       this.presence.onEvent(event);
+      return;
+    }
+    if (event.type === "ended" && event.reason === "ahead") {
+      this.#outbox.forget(this.#id);
+      this.replica.isSetAside = true;
+      this.#view = 0;
+      this.#feed.reload();
       return;
     }
     if (event.type === "ended") {

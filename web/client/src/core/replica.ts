@@ -19,6 +19,8 @@ export class Replica<State, Op> {
   /** The server's hash, if the copy's hash differs from it. */
   expected: string | undefined;
   mismatches = 0;
+  /** Whether the copy is of an era that was set aside. It stays on show until the next snapshot. */
+  isSetAside = false;
   readonly replacements = new Replacements();
 
   readonly #board: string;
@@ -55,6 +57,7 @@ export class Replica<State, Op> {
 
   /** Throws if the state is not of this model. */
   onSnapshot(snapshot: Snapshot): void {
+    if (this.isSetAside) this.#forgetEra();
     const before = { seq: this.seq, copy: this.#agreed, edits: new Set(this.#overlay) };
     this.#agreed = this.#model.load(snapshot.state);
     this.#snapshotSeq = snapshot.seq;
@@ -73,6 +76,16 @@ export class Replica<State, Op> {
     }
     if (this.#unsure.size === 0) this.#before = undefined;
     this.#arriveAt(snapshot, this.#agreed.hash() === snapshot.hash);
+  }
+
+  /** The edits that were confirmed in that era are not on the board, and will never be. */
+  #forgetEra(): void {
+    for (const edit of this.#overlay) if (edit.seqs.has(this.#board)) this.#overlay.delete(edit);
+    this.#confirmed.length = 0;
+    this.#unsure.clear();
+    this.#ahead = undefined;
+    this.seq = -1;
+    this.isSetAside = false;
   }
 
   /** The `seq` after which the history would tell which pending edits a snapshot contained. */

@@ -66,7 +66,7 @@ export type Event = { readonly board: string } & (
   | { readonly type: "pending"; readonly pending: readonly Held<unknown>[] }
   | { readonly type: "stalled"; readonly reason: string }
   | { readonly type: "live" }
-  | { readonly type: "ended" }
+  | { readonly type: "ended"; readonly reason?: string }
   | PresenceEvent
 );
 

@@ -151,6 +151,14 @@ export class ModelCluster {
     }
   }
 
+  /** Ends the watches as a server does if they have followed an era that was set aside. */
+  endAsAhead(board: string): void {
+    for (const connection of this.#connections) {
+      if (connection.watches.delete(board))
+        this.#send(connection, { type: "ended", board, reason: "ahead" });
+    }
+  }
+
   /** A loss is accepted, whose survivor has logged these attempts and none of their outcomes. */
   acceptLoss(subject: string, logged: readonly Received[]): void {
     for (const request of logged) {

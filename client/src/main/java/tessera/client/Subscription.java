@@ -197,9 +197,25 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
       case "pending" -> tellPending(event.pending);
       case "stalled" -> stall(event.reason);
       case "live" -> revive();
-      case "ended" -> giveUp(NO_SUCH_BOARD, "board " + board + " has been deleted");
+      case "ended" -> {
+        if (event.reason.equals("ahead")) {
+          beginAfresh();
+        } else {
+          giveUp(NO_SUCH_BOARD, "board " + board + " has been deleted");
+        }
+      }
       default -> {} // Ignore events of a later API version.
     }
+  }
+
+  /** What this session has seen belongs to an era that was set aside. */
+  private void beginAfresh() {
+    seq = FROM_SNAPSHOT;
+    view = 0;
+    mark().forget();
+    leave();
+    send();
+    revive();
   }
 
   private void advance(long next, Event event) {

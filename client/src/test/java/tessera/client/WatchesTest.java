@@ -239,6 +239,23 @@ final class WatchesTest {
     assertThat(request.number("atLeast")).isZero();
   }
 
+  @Test
+  void aWatchThatIsEndedAsAheadBeginsAfresh() {
+    ScriptedEnvironment.Socket socket = accept();
+    socket.say("'type':'snapshot','board':'east','seq':1099511627776");
+
+    socket.say("'type':'ended','board':'east','reason':'ahead'");
+    ScriptedEnvironment.Request request = world.next();
+    while (!request.is("watch")) {
+      request = world.next();
+    }
+    request.answer("'status':'ok'");
+    request.socket().say("'type':'snapshot','board':'east','seq':4");
+
+    assertThat(request.text()).doesNotContain("after");
+    assertThat(told).containsExactly("Snapshot", "Snapshot");
+  }
+
   private ScriptedEnvironment.Socket accept() {
     ScriptedEnvironment.Request request = world.next();
     request.answer("'status':'ok'");

@@ -93,13 +93,23 @@ public sealed interface Event {
   /** This server has lost contact with the board's majority. */
   record Stalled(String board, String reason) implements Event {
     private static final String AHEAD = "the board has gone on without seq ";
+    private static final String FAR_AHEAD = AHEAD + "numbers of a whole era: load it afresh";
 
     /** The board works, but has not reached a {@code seq} that the watcher has seen. */
     public static Stalled ahead(String board, long seq) {
       return new Stalled(board, AHEAD + seq + ", which this watch has seen: load the board afresh");
     }
 
-    /** Returns whether the event is one that {@link #ahead} makes, on any server. */
+    /** The board will never reach what the watcher has seen, so the watch is to end. */
+    public static Stalled farAhead(String board) {
+      return new Stalled(board, FAR_AHEAD);
+    }
+
+    public static boolean isFarAhead(Event event) {
+      return event instanceof Stalled stalled && stalled.reason.equals(FAR_AHEAD);
+    }
+
+    /** Returns whether the event says either of those, on any server. */
     public static boolean isAhead(Event event) {
       return event instanceof Stalled stalled && stalled.reason.startsWith(AHEAD);
     }
@@ -108,8 +118,15 @@ public sealed interface Event {
   /**
    * The watch's last event: the board was deleted, or the replica of a local watch has moved to
    * another server.
+   *
+   * @param isAhead the watch has instead followed an era that was set aside, and must begin afresh.
+   *     Servers do not send each other that
    */
-  record Ended(String board) implements Event {}
+  record Ended(String board, boolean isAhead) implements Event {
+    public Ended(String board) {
+      this(board, false);
+    }
+  }
 
   /** This server has regained contact with the board's majority. */
   record Live(String board) implements Event {}

@@ -42,7 +42,15 @@ final class WatchRequest implements Service.Watch {
     this.after = after;
     this.deadlineNanos = deadlineNanos;
     this.reply = reply;
-    this.events = events;
+    this.events =
+        event -> {
+          if (Event.Stalled.isFarAhead(event)) {
+            cancel();
+            events.accept(new Event.Ended(event.board(), true));
+          } else {
+            events.accept(event);
+          }
+        };
   }
 
   /** Watches through any member that can serve. */
@@ -157,7 +165,9 @@ final class WatchRequest implements Service.Watch {
       cancelled = true;
       events.accept(
           new Event.Ended(name)); // A replica that is erased while still empty has no name.
-    } else if (toldCatchingUp && event instanceof Event.Stalled) {
+    } else if (toldCatchingUp
+        && event instanceof Event.Stalled
+        && !Event.Stalled.isFarAhead(event)) {
       toldCatchingUp = false;
     } else {
       events.accept(event);

@@ -364,6 +364,10 @@ final class WatchSubscriptions {
       if (!lead.admits(event)) {
         return;
       }
+      if (Event.Stalled.isFarAhead(event)) {
+        tell(event); // The cursor would drop it as a repeated stall.
+        return;
+      }
       if (event instanceof Event.Stalled) {
         // A live feed is closed when its replica stalls, so the cause lies elsewhere.
         isStalledEverywhere |= (feedOpened && feedOpenedLive) || Event.Stalled.isAhead(event);

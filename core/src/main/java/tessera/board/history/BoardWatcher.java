@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.SeqRanges;
 import tessera.group.api.Group;
 
 /**
@@ -63,9 +64,11 @@ public final class BoardWatcher {
   private final List<Event.View> recentViews;
   private final BoardCounters counters;
   private final Consumer<Event> events;
+  private final Runnable onFarAhead;
   private Phase phase = Simple.NEW;
   private boolean isStalledUntilSnapshot;
   private boolean isChecked;
+  private boolean isFarAhead;
   private boolean isPaused;
 
   // What the watcher has been told.
@@ -81,7 +84,9 @@ public final class BoardWatcher {
       List<Event.View> recentViews,
       BoardCounters counters,
       OptionalLong after,
-      Consumer<Event> events) {
+      Consumer<Event> events,
+      Runnable onFarAhead) {
+    this.onFarAhead = onFarAhead;
     this.board = board;
     this.history = history;
     this.recentViews = recentViews;
@@ -114,6 +119,14 @@ public final class BoardWatcher {
     if (phase != Simple.ENDED) {
       end();
       events.accept(new Event.Ended(board.name()));
+    }
+  }
+
+  /** The server that has the watch's client ends it. A server of format 12 only sees a stall. */
+  void endIfFarAhead() {
+    if (isFarAhead && isRunning() && board.seq() < seq) {
+      isFarAhead = false;
+      send(Event.Stalled.farAhead(board.name()));
     }
   }
 
@@ -167,7 +180,10 @@ public final class BoardWatcher {
           () -> {
             if (board.canAnswer() && board.seq() < claimed) {
               stallUntilSnapshot(Event.Stalled.ahead(board.name(), claimed).reason());
-              board.onWatcherAhead(claimed);
+              if (SeqRanges.isRangeAhead(claimed, board.seq())) {
+                isFarAhead = true;
+                onFarAhead.run();
+              }
             }
           },
           () -> isChecked = false);

@@ -49,6 +49,7 @@ public final class BoardWatchers {
   private List<Event.Edit> batch = List.of();
   private int batchBytes;
   private boolean wasLingering;
+  private boolean hasFarAhead;
   private Clock.@Nullable Timer batchTimer;
 
   public BoardWatchers(
@@ -61,7 +62,8 @@ public final class BoardWatchers {
 
   public Service.Watch add(OptionalLong after, Consumer<Event> events) {
     flush();
-    var watcher = new BoardWatcher(board, history, recentViews, counters, after, events);
+    var watcher =
+        new BoardWatcher(board, history, recentViews, counters, after, events, this::onFarAhead);
     watchers.add(watcher);
     copy = null;
     if (starting.isEmpty()) {
@@ -82,6 +84,19 @@ public final class BoardWatchers {
         watcher.setPaused(isPaused);
       }
     };
+  }
+
+  private void onFarAhead() {
+    hasFarAhead = true;
+    board.onWatcherAhead();
+  }
+
+  /** Ends the watches that a read barrier has shown to be a whole range ahead of the board. */
+  public void endThoseFarAhead() {
+    if (hasFarAhead) {
+      hasFarAhead = false;
+      all().forEach(BoardWatcher::endIfFarAhead);
+    }
   }
 
   private void startNew() {

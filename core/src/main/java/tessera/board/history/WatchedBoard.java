@@ -25,8 +25,8 @@ public interface WatchedBoard {
    */
   boolean mayShowNow();
 
-  /** Takes note that a watcher has seen this {@code seq}, and that the whole board is below it. */
-  void onWatcherAhead(long seenSeq);
+  /** Takes note that a watcher is a whole range of numbers ahead of the board. */
+  void onWatcherAhead();
 
   /** Returns a snapshot of the board, or an error if its application cannot write one. */
   Answer show();

@@ -518,8 +518,8 @@ public sealed interface BoardMessage {
   }
 
   /**
-   * Makes {@code seq} jump without a loss. It has no effect unless the board is still where its
-   * sender saw it, so all edits before the jump were safe.
+   * Makes {@code seq} jump without a loss. Only servers of format 12 log this. It has no effect
+   * unless the board is still where its sender saw it, so all edits before the jump were safe.
    */
   record Skip(long fromSeq, long toSeq) implements BoardMessage {
     @Override

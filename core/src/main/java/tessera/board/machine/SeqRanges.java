@@ -1,7 +1,5 @@
 package tessera.board.machine;
 
-import java.util.OptionalLong;
-
 /**
  * Chooses where a board's numbers go on after a loss, so that none of them is a lost edit's.
  *
@@ -31,8 +29,6 @@ public final class SeqRanges {
   /** Such a jump takes at most one of this many shares of the numbers that are left. */
   private static final int BLIND_JUMP_SHARES = 32;
 
-  private static final int MAX_JUMPS_BEFORE_SKIP = 64;
-
   private SeqRanges() {}
 
   /**
@@ -61,18 +57,9 @@ public final class SeqRanges {
         : seq + Math.min(era << BLIND_JUMP_SHIFT, (LIMIT - seq) / BLIND_JUMP_SHARES);
   }
 
-  /**
-   * Returns where a board goes on if a client has seen a later range of its numbers, in an era that
-   * was set aside. The board then counts from the time, like a restored one. Clients can invent
-   * such a number, so a board does this only so often.
-   */
-  public static OptionalLong firstPast(long seenSeq, long seq, SeqJumps jumps, long wallMillis) {
-    long nowMicros = microsOf(wallMillis);
-    return seenSeq - seq >= LEAST_JUMP
-            && seenSeq < nowMicros
-            && jumps.count() < MAX_JUMPS_BEFORE_SKIP
-        ? OptionalLong.of(nowMicros)
-        : OptionalLong.empty();
+  /** Whether a jump must lie between the two numbers. */
+  public static boolean isRangeAhead(long seenSeq, long seq) {
+    return seenSeq - seq >= LEAST_JUMP;
   }
 
   private static long microsOf(long wallMillis) {

@@ -11,11 +11,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.board.MoveNeed;
 import tessera.directory.BoardEntry;
+import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -87,6 +89,7 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
   private final Map<GroupId, Task> open = new LinkedHashMap<>();
 
   private boolean isReporting;
+  private boolean mayLackEras;
 
   public RosterReconciler(
       ServerId self,
@@ -125,15 +128,28 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
     }
   }
 
+  @Override
+  public void onAdvanced(Event event) {
+    if (mayLackEras != mirror.directory().mayLackEras()) {
+      mayLackEras = !mayLackEras;
+      List.copyOf(boards.all()).forEach(this::endWatchesFarAheadOf);
+    }
+  }
+
   void onReplicaChanged(Board replica) {
     // Members that are cut off from the directory may still carry out a move that is cancelled.
     replica.group().declineToJoin(mirror.directory().isBeingEmptied(self));
     BoardEntry board = mirror.directory().boardOf(replica.group().id());
-    if (board != null && !board.isDirectory() && mirror.directory().mayLackEras()) {
-      replica.skipPastWatcher();
-    }
+    endWatchesFarAheadOf(replica);
     if (board != null && !isAtRest(board, replica)) {
       attend(board.group());
+    }
+  }
+
+  /** In any other cluster, such a watcher has seen a later era, and must go on looking for it. */
+  private void endWatchesFarAheadOf(Board replica) {
+    if (mirror.directory().mayLackEras() && !replica.group().id().equals(DirectoryApp.GROUP)) {
+      replica.endWatchesFarAhead();
     }
   }
 

@@ -118,9 +118,6 @@ public final class Formats {
   /** A feed's subscriber can pause it, and its source says that it is behind or delayed. */
   public static final int FEED_PROGRESS = 12;
 
-  /** A board can skip the numbers of an era that an adoption has set aside. */
-  public static final int SKIPPED_SEQS = 12;
-
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

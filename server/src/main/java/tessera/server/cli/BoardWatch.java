@@ -134,7 +134,10 @@ final class BoardWatch implements WebSocket.Listener {
           case "edit" -> event.path("subject").asString() + " " + event.path("ops");
           case "view" -> event.path("view") + " " + TextTable.text(event.path("members"));
           case "pending" -> event.path("pending").size() + " multi-board edits";
-          case "ended" -> "the board has been deleted";
+          case "ended" ->
+              event.has("reason")
+                  ? "the board has gone on in another era: watch it afresh"
+                  : "the board has been deleted";
           default -> event.path("reason").asString("");
         };
     return "%8s  %-8s  %s".formatted(event.path("seq").asString(""), type, detail).stripTrailing();

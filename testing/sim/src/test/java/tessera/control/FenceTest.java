@@ -1,6 +1,5 @@
 package tessera.control;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.api.Answer.Invalid.Reason.NOT_POSSIBLE;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -151,7 +150,7 @@ class FenceTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  void aWatchOfAnEraThatIsSetAsideGetsALaterSnapshotAndTheEditsAfterIt() {
+  void aWatchOfAnEraThatIsSetAsideEndsWithoutGoingBack() {
     strayC(4);
     var events = new ArrayList<Event>();
     watchOnC(new ArrayList<>(), events);
@@ -161,16 +160,9 @@ class FenceTest extends TwoDirectoriesScenario {
     confirm("reunited", C);
     fleet.runFor(AGES);
 
-    List<Event.Snapshot> snapshots =
-        events.stream()
-            .filter(Event.Snapshot.class::isInstance)
-            .map(Event.Snapshot.class::cast)
-            .toList();
-    Event.Snapshot last = snapshots.get(snapshots.size() - 1);
-    assertThat(last.seq()).isGreaterThan(snapshots.get(0).seq());
-    assertThat(last.stateJson()).asString(UTF_8).contains("working").doesNotContain("alone");
-    assertThat(events)
-        .anyMatch(it -> it instanceof Event.Edit edit && edit.seq() == last.seq() + 1);
+    assertThat(events).last().isEqualTo(new Event.Ended("north", true));
+    assertThat(events).filteredOn(Event.Snapshot.class::isInstance).hasSize(1);
+    assertThat(events).noneMatch(Event.Edit.class::isInstance);
   }
 
   /** The first has the fence in its directory's header, and the second only on its own disk. */

@@ -1,6 +1,7 @@
 package tessera.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -65,7 +68,7 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  void aWatchOfAnEraThatIsSetAsideGoesOn() {
+  void aWatchOfAnEraThatIsSetAsideEnds() {
     beginUnchecked(FleetLayout.of(4));
     fleet.createBoard("north", A, B, C);
     fleet.runFor(NOTICED);
@@ -85,13 +88,13 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
     confirm("reunited", C);
     fleet.runFor(AGES);
 
-    Event last = events.get(events.size() - 1);
-    Violation.require(!(last instanceof Event.Stalled), "a watch goes on or ends", "%s", last);
+    assertThat(events).last().isEqualTo(new Event.Ended("north", true));
   }
 
-  @Test
-  @ExpectedToFail(value = "a board cannot check a watcher's seq", withExceptions = Violation.class)
-  void aWatcherWithAnInventedSeqDoesNotChangeTheBoard() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWatcherWithAnInventedSeqDoesNotChangeTheBoard(boolean isLocal) {
+    var events = new ArrayList<Event>();
     beginWithNorth();
     fleet.crash(A, B);
     fleet.runFor(NOTICED);
@@ -102,12 +105,13 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
         () ->
             server
                 .service()
-                .watch("north", OptionalLong.of(1L << 30), false, unused -> {}, unused -> {}));
+                .watch("north", OptionalLong.of(1L << 30), isLocal, unused -> {}, events::add));
     fleet.runFor(AGES);
 
     long seq =
         ((Answer.Found) ask(new Request.Read("north", OptionalLong.empty()), D)).snapshot().seq();
     Violation.require(seq == 1, "a reader changes no board", "its seq is %s", seq);
+    assertThat(events).last().isEqualTo(new Event.Ended("north", true));
   }
 
   @Test

@@ -157,8 +157,11 @@ public final class ResponseJson {
       pending(json.field("type", "pending").field("board", holds.board()), holds.pending());
     } else if (event instanceof Event.Stalled stalled) {
       json.field("type", "stalled").field("board", event.board()).field("reason", stalled.reason());
-    } else if (event instanceof Event.Ended) {
+    } else if (event instanceof Event.Ended ended) {
       json.field("type", "ended").field("board", event.board());
+      if (ended.isAhead()) {
+        json.field("reason", "ahead");
+      }
     } else {
       json.field("type", "live").field("board", event.board());
     }
