@@ -2,6 +2,7 @@ package tessera.control.fleet;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -24,6 +25,7 @@ import tessera.guard.GuardedApp;
  */
 public final class AppVersions implements DirectoryMirror.Listener {
   private static final int MAX_SERVERS_NAMED = 8;
+  private static final int RETRY_MILLIS = 1_000;
 
   private final List<String> names;
   private final DirectoryMirror mirror;
@@ -60,28 +62,40 @@ public final class AppVersions implements DirectoryMirror.Listener {
         request.initJson());
   }
 
-  /** Why the board cannot be made yet, or null. */
-  Answer.@Nullable Invalid obstacleTo(Request.CreateBoard request) {
-    if (!hasVersion(request.app()) || mirror.directory().board(request.board()) != null) {
+  /**
+   * Why the board cannot be made yet, or null. A jar reaches the servers one by one, so this passes
+   * with their restarts. The server that is asked may itself be one that lacks the app.
+   */
+  Answer.@Nullable Refused obstacleTo(Request.CreateBoard request) {
+    String app =
+        names.contains(request.app())
+            ? request.app()
+            : servers()
+                .flatMap(server -> server.apps().stream())
+                .filter(name -> isVersionOf(request.app(), name))
+                .findFirst()
+                .orElse(request.app());
+    if (!hasVersion(app) || mirror.directory().board(request.board()) != null) {
       return null;
     }
     List<ServerId> lacking =
-        mirror.directory().positions().stream()
-            .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
-            .map(FleetPosition::server)
-            .filter(server -> !server.apps().contains(request.app()))
+        servers()
+            .filter(server -> !server.apps().contains(app))
             .map(ServerEntry::id)
             .limit(MAX_SERVERS_NAMED)
             .toList();
     return lacking.isEmpty()
         ? null
-        : new Answer.Invalid(
-            Answer.Invalid.Reason.MALFORMED,
-            "every server needs the app "
-                + request.app()
-                + " first; restart "
-                + lacking
-                + " with its jar");
+        : new Answer.Refused(
+            Answer.Refused.Reason.CATCHING_UP,
+            "every server needs the app " + app + " first; restart " + lacking + " with its jar",
+            RETRY_MILLIS);
+  }
+
+  private Stream<ServerEntry> servers() {
+    return mirror.directory().positions().stream()
+        .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
+        .map(FleetPosition::server);
   }
 
   @Override

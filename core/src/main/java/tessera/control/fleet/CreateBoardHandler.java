@@ -148,7 +148,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   private void start(Request.CreateBoard asked, long deadlineNanos, Consumer<Answer> answer) {
     Request.CreateBoard request = versions.withVersion(asked).retaining(asked.retainDays());
 
-    Answer.Invalid flaw = flawIn(request);
+    Answer flaw = flawIn(request);
     if (flaw != null) {
       answer.accept(flaw);
     } else if (open >= MAX_OPEN) {
@@ -190,7 +190,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
             || (pinned.size() == replicas && new HashSet<>(pinned).size() == replicas));
   }
 
-  private Answer.@Nullable Invalid flawIn(Request.CreateBoard request) {
+  private @Nullable Answer flawIn(Request.CreateBoard request) {
     List<ServerId> pinned = request.servers();
     if (request.replicas() < MIN_REPLICAS || request.replicas() > MAX_REPLICAS) {
       return malformed("replicas must be from " + MIN_REPLICAS + " to " + MAX_REPLICAS);
@@ -206,16 +206,19 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     }
     Optional<App> app =
         apps.stream().filter(known -> known.name().equals(request.app())).findFirst();
+    Answer obstacle = versions.obstacleTo(request);
     if (app.isEmpty()) {
-      return malformed(
-          "there is no app '"
-              + request.app()
-              + "'; there are "
-              + apps.stream().map(App::name).toList());
+      return obstacle != null
+          ? obstacle
+          : malformed(
+              "there is no app '"
+                  + request.app()
+                  + "'; there are "
+                  + apps.stream().map(App::name).toList());
     }
     try {
       app.get().create(request.initJson());
-      return versions.obstacleTo(request);
+      return obstacle;
     } catch (BadInputException e) {
       return malformed("init: " + e.getMessage());
     } catch (RuntimeException e) {

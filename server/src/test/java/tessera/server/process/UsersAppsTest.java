@@ -45,7 +45,7 @@ class UsersAppsTest {
 
       // With both it runs, but no board gets the new one until every server has it.
       restart(s3, first, second);
-      assertThat(create(s3.http, "north", "stock", "{}").field("message")).contains("[s1, s2]");
+      assertIsRefusedForNow(s3.http, "stock", "[s1, s2]");
       restart(cluster.server("s1"), first, second);
       restart(cluster.server("s2"), first, second);
       assertThat(create(cluster.server("s2").http, "north", "stock", "{}").field("status"))
@@ -115,6 +115,31 @@ class UsersAppsTest {
           .hasLineCount(1)
           .containsPattern("stock@\\w{16}, which this server lacks");
     }
+  }
+
+  @Test
+  void aNewAppOnOneServerIsRefusedForNowThroughAnyServer(@TempDir Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      cluster.found();
+      restart(cluster.server("s3"), Jars.of(StockApp.class, dir.resolve("stock.jar")));
+
+      assertIsRefusedForNow(cluster.server("s3").http, "stock", "[s1, s2]");
+      assertIsRefusedForNow(cluster.server("s1").http, "stock", "[s1, s2]");
+      assertThat(create(cluster.server("s1").http, "north", "stok", "{}").field("reason"))
+          .isEqualTo("malformed");
+    }
+  }
+
+  private static void assertIsRefusedForNow(Http http, String app, String lacking)
+      throws Exception {
+    String body = "{'app': '" + app + "', 'init': {}}";
+    Await.until(
+        "the server has heard of the app",
+        () -> !http.send("PUT", "/v1/boards/north", body).field("message").contains("no app"));
+    Http.Response answer = http.send("PUT", "/v1/boards/north", body);
+    assertThat(answer.code()).isEqualTo(503);
+    assertThat(answer.field("reason")).isEqualTo("catching_up");
+    assertThat(answer.field("message")).contains(lacking);
   }
 
   private static void restart(ProcessCluster.Server server, Path... jars) throws Exception {
