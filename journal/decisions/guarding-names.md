@@ -1,6 +1,6 @@
 # Guarding the names that an edit uses
 
-An edit that gives a call a berth or crane also sends the list from which the name was chosen, in the existing guards `ifBerths` and `ifCranes`. The servers needed no change.
+An edit that gives a call a berth or crane also sends the list from which the name was chosen, in the existing guards `ifBerths` and `ifCranes`. Since format 13 the servers [insist on that](#edits-without-a-guard) for a name that has been renumbered.
 
 ## The problem
 
@@ -26,6 +26,16 @@ Any renumbering that changes where a name stands changes the list, and the edit 
 
 The guard is in the part that books the call, so it is checked when that board votes. While the part is held, a change of the quay is `held`, so the lists cannot change before the move is applied. Guards do not hold each other.
 The inverse of an edit adds the guard itself, since an undo can be overtaken by a renumbering like any other edit.
+
+## Edits without a guard
+
+A program that sends no guard still got the new bearer. That was long taken for unavoidable, since its request is the same before and after the renumbering. But renumbering is an extension, so the API does not demand that either request is confirmed.
+
+The plan now lists the names that an edit has marked as reused, and rejects their use without a guard. This is close to the first option above, but only boards that have been renumbered pay for it. Their state and hash gain a part, which an earlier TypeScript client does not know, and their edits with text leave the fast path.
+
+- A name leaves that list when it leaves the board, which bounds the list. Its bytes do not count towards `full`, so a part that was held before the upgrade still fits.
+- A new version of the app would have left existing boards out. The board's format turns the record on instead. The check needs no switch, since older states have no such names.
+- An event does not say in which format it was applied. A restore finds the switch by the first hash that differs. The TypeScript model always records, so before `upgrade finalize` a renumbering costs it a snapshot.
 
 ## Test
 

@@ -4,7 +4,14 @@ import fc from "fast-check";
 import jsonPatch, { type Operation } from "fast-json-patch";
 import { describe, expect, test } from "vitest";
 import type { Model } from "../src/index.ts";
-import { berthPlan, type Plan, type PlanOp } from "../src/models/berth-plan/index.ts";
+import {
+  berthPlan,
+  book,
+  type Plan,
+  type PlanOp,
+  reequip,
+  withQuayGuard,
+} from "../src/models/berth-plan/index.ts";
 import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
 import { DOCUMENT, patches, planOps, QUAY } from "./support/arbitraries.ts";
 import { assertProperty } from "./support/seeds.ts";
@@ -74,6 +81,17 @@ function laws<State, Op>(
 }
 
 describe("a berth plan", () => {
+  test("gives a reused name only to an edit with a guard", () => {
+    const copy = berthPlan.load(QUAY);
+    const booking = book({ id: "a", berth: "B2", start: 0, end: 1 });
+    copy.apply(reequip(QUAY, QUAY, { berths: ["B2"], cranes: [] }), 1);
+
+    expect(copy.state().reusedBerths).toEqual(["B2"]);
+    expect(copy.hash()).toBe(berthPlan.load(planJson(copy.state())).hash());
+    expect(copy.check([booking])).toMatchObject({ reason: "changed" });
+    expect(copy.check(withQuayGuard(QUAY, [booking]))).toBeUndefined();
+  });
+
   laws(berthPlan, QUAY, planOps, planJson, ({ berths, cranes, timeZone, calls }) => [
     berths,
     cranes,

@@ -14,7 +14,7 @@ import {
 } from "../src/index.ts";
 import { amend, berthPlan, book, type Call } from "../src/models/berth-plan/index.ts";
 import { json, type PatchOp } from "../src/models/json/index.ts";
-import { DOCUMENT, patches, planOps, QUAY } from "./support/arbitraries.ts";
+import { DOCUMENT, patches, planOps, QUAY, renumberingOps } from "./support/arbitraries.ts";
 import { Cluster, eventually } from "./support/cluster.ts";
 import { SEEDS } from "./support/seeds.ts";
 
@@ -61,17 +61,18 @@ async function agree<State, Op>(
   model: Model<State, Op>,
   init: unknown,
   edits: fc.Arbitrary<Op[]>,
+  name = app,
 ) {
-  await cluster.create(app, app, init);
+  await cluster.create(name, app, init);
   const client = await user("ines", "s4");
-  const board = client.open(app, model);
+  const board = client.open(name, model);
   await board.ready();
   for (const ops of SEEDS.flatMap((seed) => fc.sample(edits, { numRuns: 400, seed }))) {
     const conflict = board.check(...ops);
     const expected = conflict ? { status: "rejected", ...conflict } : { status: "confirmed" };
     expect(await board.edit(...ops).outcome, `seeds ${SEEDS}`).toMatchObject(expected);
   }
-  const { seq, hash } = await read(client, app);
+  const { seq, hash } = await read(client, name);
   expect(seq).toBeGreaterThan(0);
   await eventually(() => expect(board.current()).toMatchObject({ seq, hash }));
   expect(board.current().mismatches, `seeds ${SEEDS}`).toBe(0);
@@ -82,6 +83,9 @@ async function agree<State, Op>(
 
 test("a berth plan's copy gives the server's verdict on each edit, and its hash", () =>
   agree("berth-plan", berthPlan, QUAY, planOps));
+
+test("so it does while names pass from one berth or crane to another", () =>
+  agree("berth-plan", berthPlan, QUAY, renumberingOps, "renumbered"));
 
 test("a JSON document's copy gives the server's verdict on each edit, and its hash", () =>
   agree("json", json, DOCUMENT, patches(["a", "0", "1", "01", "-", "~/", "__proto__", "length"])));

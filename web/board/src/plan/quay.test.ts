@@ -107,16 +107,16 @@ describe.each(["berths", "cranes"] as const)(
     });
 
     test("the undo is rejected if a colleague has booked a reused name", () => {
-      const { save, apply } = renumbering();
+      const { copy, save, apply } = renumbering();
       const undo = apply(save());
-      apply(booking("1"));
+      apply(withQuayGuard(copy.state(), booking("1")));
       expect(undo()).toMatchObject({ reason: "changed" });
     });
 
     test("and so is the redo", () => {
-      const { save, apply } = renumbering();
+      const { copy, save, apply } = renumbering();
       const redo = apply(apply(save())());
-      apply(booking("2"));
+      apply(withQuayGuard(copy.state(), booking("2")));
       expect(redo()).toMatchObject({ reason: "changed" });
     });
 
@@ -125,7 +125,8 @@ describe.each(["berths", "cranes"] as const)(
       apply(booking(name));
       const before = copy.state();
       apply(apply(save())());
-      expect(copy.state()).toEqual(before);
+      const reused = list === "berths" ? "reusedBerths" : "reusedCranes";
+      expect(copy.state()).toEqual({ ...before, [reused]: ["1", "2"] });
     });
 
     test("the undo is accepted if a colleague has booked a name that kept its meaning", () => {
@@ -216,11 +217,10 @@ test("after a renumbering that leaves the list as it was, a booking gets the nam
   const seen = copy.state();
   const booking = withQuayGuard(seen, [{ op: "book", call: call("new", "3", []) }]);
   const berths = [..."132"].map((was, key) => ({ key, was, name: `${key + 1}` }));
-  const hash = copy.hash();
 
   copy.apply(opsFor({ ...draftOf(seen), berths }, seen, seen) ?? [], 1);
 
-  expect([copy.state(), copy.hash()]).toEqual([seen, hash]);
+  expect(copy.state()).toEqual({ ...seen, reusedBerths: ["2", "3"] });
   expect(copy.check(booking)).toBeUndefined();
 });
 

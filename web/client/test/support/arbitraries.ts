@@ -1,7 +1,7 @@
 /** Generators for property tests. They use few names, so that operations often conflict. */
 
 import fc from "fast-check";
-import type { PlanOp } from "../../src/models/berth-plan/index.ts";
+import { type PlanOp, reequip, withQuayGuard } from "../../src/models/berth-plan/index.ts";
 import { type Json, type PatchOp, pointer } from "../../src/models/json/index.ts";
 
 export const QUAY = { berths: ["B1", "B2"], cranes: ["C1", "C2"], calls: {} };
@@ -58,6 +58,23 @@ export const planOps: fc.Arbitrary<PlanOp[]> = fc.array(
     ),
   ),
   { minLength: 1, maxLength: 2 },
+);
+
+const quay = fc.record({
+  berths: fc.shuffledSubarray(QUAY.berths, { minLength: 2 }),
+  cranes: fc.shuffledSubarray(QUAY.cranes, { minLength: 1 }),
+});
+const reused = fc.record({ berths: fc.subarray(QUAY.berths), cranes: fc.subarray(["C1"]) });
+
+/** Renumberings, among edits of calls with and without guards. The lists are often guessed right. */
+export const renumberingOps: fc.Arbitrary<PlanOp[]> = fc.oneof(
+  fc
+    .tuple(quay, quay, reused)
+    .map((lists) => reequip(...lists))
+    .filter((ops) => ops.length > 0),
+  fc.tuple(fc.oneof(booking, amendment)),
+  fc.tuple(quay, fc.oneof(booking, amendment)).map(([seen, op]) => withQuayGuard(seen, [op])),
+  fc.tuple(fc.record({ op: fc.constant("cancel"), id })),
 );
 
 export const DOCUMENT = { a: [1, { a: "x" }, [2, 3]], b: { a: [], b: null } };

@@ -28,6 +28,12 @@ export function quayChanged(what: Kind | "timeZone"): Conflict {
   return { reason: "changed", message: `${subject} been changed since`, hit: [] };
 }
 
+export function reused(kind: Kind, name: string): Conflict {
+  const guard = kind === "berth" ? "ifBerths" : "ifCranes";
+  const message = `${kind} '${name}' had its name from another, so an edit that uses it needs ${guard}`;
+  return { reason: "changed", message, hit: [{ kind, id: name }] };
+}
+
 export function badWindow({ id, start, end }: Call): Conflict {
   const message = `call '${id}' must start before it ends: [${start}, ${end})`;
   return { reason: "bad_window", message, hit: [call(id)] };

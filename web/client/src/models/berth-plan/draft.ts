@@ -23,6 +23,9 @@ export class Draft {
   readonly #removed = { berth: new Set<string>(), crane: new Set<string>() };
   /** The names that pass to another berth or crane, which no untouched call may keep. */
   readonly #reused = { berth: new Set<string>(), crane: new Set<string>() };
+  /** The calls to which the edit gives a berth, and cranes. */
+  readonly #choosing = { berth: new Set<string>(), crane: new Set<string>() };
+  readonly #guards = { berth: false, crane: false };
 
   constructor(plan: Plan, ops: readonly PlanOp[], seq: number) {
     this.#plan = plan;
@@ -36,6 +39,7 @@ export class Draft {
     const written = [...this.calls.values()].filter((call) => call !== undefined);
     return (
       this.failure ??
+      firstOf(KINDS, (kind) => firstOf(written, (call) => this.#checkChosenNames(call, kind))) ??
       firstOf(written, (call) => (call.start < call.end ? undefined : conflicts.badWindow(call))) ??
       firstOf(KINDS, (kind) => firstOf(written, (call) => this.#checkEquipped(call, kind))) ??
       firstOf(KINDS, (kind) => this.#checkRemovals(kind)) ??
@@ -43,11 +47,23 @@ export class Draft {
     );
   }
 
+  /** Returns the plan's reused names as the edit leaves them, in list order. */
+  reusedNames(kind: conflicts.Kind): readonly string[] | undefined {
+    const before = reusedIn(this.#plan, kind);
+    if (this.#removed[kind].size === 0) return before;
+    const reused = new Set([...(before ?? []), ...this.#reused[kind]]);
+    const names = this.equipment[kind].filter((name) => reused.has(name));
+    return names.length > 0 ? names : undefined;
+  }
+
   #run(op: PlanOp, seq: number): Conflict | undefined {
     if (op.op === "equip") return this.#equip(op);
     const id = op.op === "book" ? op.call.id : op.id;
     const before = this.#plan.calls.get(id);
     const current = this.calls.has(id) ? this.calls.get(id) : before;
+    const chosen = op.op === "book" ? op.call : op.op === "amend" ? op.set : {};
+    if (chosen.berth != null) this.#choosing.berth.add(id);
+    if (chosen.cranes != null) this.#choosing.crane.add(id);
     if (op.op === "book") {
       if (current) return conflicts.exists("call", id);
       this.calls.set(id, completed(op.call, seq));
@@ -70,6 +86,8 @@ export class Draft {
     if (op.ifBerths && !isSame(op.ifBerths, berths)) return conflicts.quayChanged("berth");
     if (op.ifCranes && !isSame(op.ifCranes, cranes)) return conflicts.quayChanged("crane");
     if ((op.ifTimeZone ?? timeZone) !== timeZone) return conflicts.quayChanged("timeZone");
+    this.#guards.berth ||= Boolean(op.ifBerths);
+    this.#guards.crane ||= Boolean(op.ifCranes);
     const reused = reusedBy([op]);
     for (const name of reused.berths) this.#reused.berth.add(name);
     for (const name of reused.cranes) this.#reused.crane.add(name);
@@ -93,6 +111,12 @@ export class Draft {
     }
     this.equipment[kind] = [...names];
     return undefined;
+  }
+
+  #checkChosenNames(call: Call, kind: conflicts.Kind): Conflict | undefined {
+    if (this.#guards[kind] || !this.#choosing[kind].has(call.id)) return undefined;
+    const name = needs(call, kind).find((it) => reusedIn(this.#plan, kind)?.includes(it));
+    return name === undefined ? undefined : conflicts.reused(kind, name);
   }
 
   #checkEquipped(call: Call, kind: conflicts.Kind): Conflict | undefined {
@@ -150,6 +174,10 @@ function given<T extends object>(fields: T): Partial<T> {
 
 function needs(call: Call, kind: conflicts.Kind): readonly string[] {
   return kind === "berth" ? [call.berth] : call.cranes;
+}
+
+function reusedIn(plan: Plan, kind: conflicts.Kind): readonly string[] | undefined {
+  return kind === "berth" ? plan.reusedBerths : plan.reusedCranes;
 }
 
 function byStart(a: Call, b: Call): number {

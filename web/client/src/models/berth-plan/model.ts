@@ -19,16 +19,17 @@ export const berthPlan: Model<Plan, PlanOp> = {
     ),
   load(json) {
     const state = json as Omit<Plan, "calls"> & { calls: Record<string, Call> };
-    const { berths, cranes, timeZone } = state;
+    const { berths, cranes, timeZone, reusedBerths, reusedCranes } = state;
     const calls = new Map<string, Call>();
     let sum = hashOfList("berth", berths)
       .plus(hashOfList("crane", cranes))
-      .plus(hashOfTimeZone(timeZone));
+      .plus(hashOfTimeZone(timeZone))
+      .plus(hashOfReused(state));
     for (const call of Object.values(state.calls)) {
       calls.set(call.id, completed(call, call.version));
       sum = sum.plus(hashOfCall(call));
     }
-    return new PlanCopy({ berths, cranes, calls, timeZone }, sum);
+    return new PlanCopy({ berths, cranes, calls, timeZone, reusedBerths, reusedCranes }, sum);
   },
 };
 
@@ -67,7 +68,12 @@ class PlanCopy implements Copy<Plan, PlanOp> {
         .minus(hashOfTimeZone(this.#plan.timeZone))
         .plus(hashOfTimeZone(timeZone));
     }
-    this.#plan = { berths, cranes, calls, timeZone };
+    const [reusedBerths, reusedCranes] = [draft.reusedNames("berth"), draft.reusedNames("crane")];
+    const after = { berths, cranes, calls, timeZone, reusedBerths, reusedCranes };
+    if (reusedBerths !== this.#plan.reusedBerths || reusedCranes !== this.#plan.reusedCranes) {
+      this.#sum = this.#sum.minus(hashOfReused(this.#plan)).plus(hashOfReused(after));
+    }
+    this.#plan = after;
     this.#ownCalls = calls;
   }
 
@@ -96,6 +102,13 @@ class PlanCopy implements Copy<Plan, PlanOp> {
 
 function hashOfList(kind: Kind, names: readonly string[]): Sum {
   return names.reduce((sum, name, i) => sum.plus(hashOf(kind, names[i - 1] ?? "", name)), Sum.ZERO);
+}
+
+function hashOfReused({ reusedBerths = [], reusedCranes = [] }: Omit<Plan, "calls">): Sum {
+  return [
+    ...reusedBerths.map((name) => hashOf("reused", "berth", name)),
+    ...reusedCranes.map((name) => hashOf("reused", "crane", name)),
+  ].reduce((sum, part) => sum.plus(part), Sum.ZERO);
 }
 
 function hashOfTimeZone(name: string | undefined): Sum {

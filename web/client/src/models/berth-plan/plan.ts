@@ -24,6 +24,13 @@ export interface Plan {
   readonly calls: ReadonlyMap<string, Call>;
   /** The port's IANA time zone, such as `Europe/Amsterdam`. The servers do not check the name. */
   readonly timeZone?: string | undefined;
+  /**
+   * The names that have passed from one berth to another, if any. An edit that gives a call one of
+   * them is rejected as `changed` unless it has `ifBerths`: see `withQuayGuard`.
+   */
+  readonly reusedBerths?: readonly string[] | undefined;
+  /** The same for cranes, and `ifCranes`. */
+  readonly reusedCranes?: readonly string[] | undefined;
 }
 
 export type NewCall = Pick<Call, "id" | "berth" | "start" | "end"> & Partial<Call>;
@@ -86,8 +93,8 @@ export type Quay = Pick<Plan, "berths" | "cranes">;
 
 /**
  * Returns the operations with a guard of each list from which they give a call a name. They are then
- * rejected as `changed` if that list is no longer as in `seen`. Without the guard, an edit that is
- * ordered after a renumbering gets whichever berth or crane has the name by then.
+ * rejected as `changed` if that list is no longer as in `seen`. A name that has passed to
+ * another berth or crane can only be used with that guard.
  */
 export function withQuayGuard(seen: Quay, ops: readonly PlanOp[]): PlanOp[] {
   const written = ops.map((op) => (op.op === "book" ? op.call : op.op === "amend" ? op.set : {}));
@@ -147,7 +154,7 @@ export function reequip(before: Quay, after: Quay, reused: Quay = NO_NAMES): Equ
 
 /**
  * An operation that guards a list marks a name as reused by both adding and removing it. The servers
- * then reject the edit unless it writes every call that has the name.
+ * then reject the edit unless it writes every call that has the name, and record the name.
  */
 export function reusedBy(ops: readonly PlanOp[]): Quay {
   const equips = ops.filter((op) => op.op === "equip");

@@ -16,6 +16,7 @@ import tessera.api.StateDigest;
 import tessera.app.App;
 import tessera.app.Format7Hash;
 import tessera.app.Hold;
+import tessera.app.ReusedNames;
 import tessera.app.State;
 import tessera.app.StateHash;
 import tessera.board.RestoreUpload;
@@ -26,6 +27,8 @@ import tessera.guard.GuardedState;
 
 /** A completed backup, from which each board can be rebuilt as it was at the cut. */
 public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records, List<App> apps) {
+  private static final long NEVER = -1;
+
   public boolean hasAppOf(BackupManifest.Entry board) {
     return appOf(board).isPresent();
   }
@@ -75,7 +78,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   public RestoreImage imageOf(BackupManifest.Entry board) {
     App app = appOf(board).orElseThrow(() -> lackingAppOf(board));
     try {
-      return rollForward(board, app);
+      return rollForward(board, app, NEVER);
     } catch (RuntimeException e) {
       throw new BackupException(
           "board " + board.spec().name() + " cannot be rebuilt from the backup: " + e.getMessage());
@@ -134,7 +137,11 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
     return new RestoreImage(copy.seq(), copy.hash(), copy.stateJson(), board.judged());
   }
 
-  private RestoreImage rollForward(BackupManifest.Entry board, App app) {
+  /**
+   * An edit does not say whether its board recorded {@link ReusedNames} yet. The first whose hash
+   * differs without that record is therefore tried again with it, and so are all later ones.
+   */
+  private RestoreImage rollForward(BackupManifest.Entry board, App app, long recordsAfterSeq) {
     ArchiveRecords.Copy copy = ArchiveRecords.provenCopyIn(record(board, 0));
     State state =
         app instanceof GuardedApp guarded
@@ -145,7 +152,15 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
     for (int page = 1; page < board.records().size() && seq < board.seq(); page++) {
       for (ArchiveRecords.Edit edit : ArchiveRecords.pageIn(record(board, page))) {
         if (edit.seq() == seq + 1 && seq < board.seq()) {
+          if (seq == recordsAfterSeq) {
+            ((ReusedNames) state).recordReusedNames();
+          }
           apply(edit, state);
+          if (recordsAfterSeq == NEVER
+              && state instanceof ReusedNames
+              && !Format7Hash.matches(state, edit.hash())) {
+            return rollForward(board, app, seq);
+          }
           requireHash(state, edit.hash(), ++seq);
         }
       }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.app.Format7Reasons;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.ReusedNames;
 import tessera.app.SelfCheckingState;
 import tessera.app.ShrinkingHolds;
 import tessera.app.SizedState;
@@ -19,7 +20,12 @@ import tessera.app.VersionedState;
  * only by a {@link Draft} or the {@link SingleCallEdit}.
  */
 final class BerthPlan
-    implements SizedState, SelfCheckingState, VersionedState, Format7Reasons, ShrinkingHolds {
+    implements SizedState,
+        SelfCheckingState,
+        VersionedState,
+        Format7Reasons,
+        ShrinkingHolds,
+        ReusedNames {
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
@@ -32,6 +38,10 @@ final class BerthPlan
   private final Equipment cranes = new Equipment(EquipmentKind.CRANE, calls, hash);
   private int jsonBytes = PlanJson.EMPTY_BYTES;
   private boolean isOverflowAllowed;
+  private boolean recordsReusedNames;
+
+  /** Spares the fast path a look at the equipment. */
+  private boolean hasReusedNames;
 
   /**
    * The name of the port's time zone, or empty. It is not looked up in the JDK's list of zones,
@@ -165,6 +175,24 @@ final class BerthPlan
     return calls.size() + moreCalls <= Limits.MAX_CALLS && jsonBytes + moreBytes <= maxJsonBytes();
   }
 
+  @Override
+  public void recordReusedNames() {
+    recordsReusedNames = true;
+  }
+
+  boolean recordsReusedNames() {
+    return recordsReusedNames;
+  }
+
+  @Override
+  public boolean hasReusedNames() {
+    return hasReusedNames;
+  }
+
+  void onQuayChanged() {
+    hasReusedNames = berths.hasReused() || cranes.hasReused();
+  }
+
   /** Format 7 looked only at the windows of the operations that had run. */
   @Override
   public Optional<Rejection> rejectionInFormat7(byte[] opsJson, OptionalLong seq) {
@@ -206,13 +234,15 @@ final class BerthPlan
   @Override
   public boolean matchesItsHash() {
     StateHash quay = PartHash.ofQuay(berths.inOrder(), cranes.inOrder(), timeZone);
-    return hash().equals(calls.rehash().plus(quay));
+    StateHash reused =
+        PartHash.ofReused(EquipmentKind.BERTH, berths.reusedInOrder())
+            .plus(PartHash.ofReused(EquipmentKind.CRANE, cranes.reusedInOrder()));
+    return hash().equals(calls.rehash().plus(quay).plus(reused));
   }
 
   @Override
   public byte[] toJson() {
-    return PlanJson.write(
-        berths.inOrder(), cranes.inOrder(), calls.inOrderOfId(), timeZone, jsonBytes);
+    return PlanJson.write(berths, cranes, calls.inOrderOfId(), timeZone, jsonBytes);
   }
 
   /** A restored plan has a quarter to spare, and one that has shrunk may have more. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ public final class BerthPlanApp implements HashingApp, PrefetchingApp {
     Op.Equip quay = contents.equipment();
     Utf8Text timeZone = requireNonNullElse(quay.timeZone(), Utf8Text.EMPTY);
     StateHash sum = PartHash.ofQuay(quay.addBerths(), quay.addCranes(), timeZone);
+    sum = sum.plus(PartHash.ofReused(EquipmentKind.BERTH, contents.reusedBerths()));
+    sum = sum.plus(PartHash.ofReused(EquipmentKind.CRANE, contents.reusedCranes()));
     for (Call call : contents.calls()) {
       sum = sum.plus(PartHash.ofCall(PackedCall.of(call), 0, call.start(), call.end()));
     }
@@ -77,7 +80,24 @@ public final class BerthPlanApp implements HashingApp, PrefetchingApp {
     // Once the equipment is in the plan, the calls need no provisional numbers for it.
     commit(plan, draft -> draft.equip(contents.equipment()));
     commit(plan, draft -> draft.evaluate(contents.calls()));
+    markReused(plan.berths(), contents.reusedBerths());
+    markReused(plan.cranes(), contents.reusedCranes());
+    plan.onQuayChanged();
     return plan;
+  }
+
+  private static void markReused(Equipment equipment, List<Utf8Text> names) {
+    for (Utf8Text name : names) {
+      if (!equipment.has(name) || equipment.isReused(name)) {
+        throw new BadInputException(
+            "the reused name '"
+                + name
+                + "' must be a "
+                + equipment.kind()
+                + "'s, and be given once");
+      }
+      equipment.markReused(name);
+    }
   }
 
   private static void commit(BerthPlan plan, Function<Draft, Optional<Rejection>> changes) {

@@ -19,8 +19,8 @@ import tessera.app.Rejection;
  * to undo.
  *
  * <p>The first operation that fails gives the reason for a rejection. If none fails, the result is
- * checked for {@code bad_window}, then {@code unequipped}, then {@code overlap}, because each check
- * means little if an earlier one fails.
+ * checked for a reused name without a guard, then {@code bad_window}, then {@code unequipped}, then
+ * {@code overlap}, because each check means little if an earlier one fails.
  */
 final class Draft {
   /**
@@ -31,6 +31,8 @@ final class Draft {
     final int slot;
     final @Nullable Call before;
     @Nullable Call after;
+    boolean choosesBerth;
+    boolean choosesCranes;
 
     Change(int slot, @Nullable Call before) {
       this.slot = slot;
@@ -72,7 +74,22 @@ final class Draft {
       }
       completed++;
     }
-    return check();
+    return plan.hasReusedNames() ? checkChosenNames().or(this::check) : check();
+  }
+
+  /** Only the names that the calls end up with count, since a hold reserves no others. */
+  private Optional<Rejection> checkChosenNames() {
+    var chosenBerths = new ArrayList<Utf8Text>();
+    var chosenCranes = new ArrayList<Utf8Text>();
+    for (Change change : changes.values()) {
+      if (change.after != null && change.choosesBerth) {
+        chosenBerths.add(change.after.berth());
+      }
+      if (change.after != null && change.choosesCranes) {
+        chosenCranes.addAll(change.after.cranes());
+      }
+    }
+    return berths.checkChosenNames(chosenBerths).or(() -> cranes.checkChosenNames(chosenCranes));
   }
 
   /** Checks a whole plan's calls in the same way. They keep their versions. */
@@ -102,6 +119,8 @@ final class Draft {
     if (change.after != null) {
       return Rejections.exists("call", call.id());
     }
+    change.choosesBerth = true;
+    change.choosesCranes = true;
     write(change, call);
     return Optional.empty();
   }
@@ -122,6 +141,8 @@ final class Draft {
         return Rejections.changed(id, change.before.version(), ifVersion.getAsLong());
       }
     }
+    change.choosesBerth |= set != null && set.berth() != null;
+    change.choosesCranes |= set != null && set.cranes() != null;
     write(change, set == null ? null : set.over(current, seq));
     return Optional.empty();
   }
@@ -216,6 +237,11 @@ final class Draft {
     List<Call> replaced = replaced();
     berths.commit(replaced, superseded);
     cranes.commit(replaced, superseded);
+    if (plan.recordsReusedNames()) {
+      berths.recordReuse();
+      cranes.recordReuse();
+    }
+    plan.onQuayChanged();
     var booked = new ArrayList<Call>();
     for (Change change : changes.values()) {
       if (change.before != null && change.after == null) {

@@ -3,6 +3,7 @@ package tessera.berthplan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
 /**
@@ -29,6 +30,9 @@ final class Equipment extends PackedHashTable {
 
   private int first = NONE;
   private int last = NONE;
+
+  /** The numbers of the pieces whose names were once those of others. It is null until one is. */
+  private @Nullable BitSet reused;
 
   Equipment(EquipmentKind kind, Calls calls, HashSum planHash) {
     this.kind = kind;
@@ -181,8 +185,34 @@ final class Equipment extends PackedHashTable {
 
   void remove(Utf8Text name) {
     int piece = find(name);
+    if (reused != null && reused.get(piece)) {
+      reused.clear(piece);
+      planHash.subtract(PartHash.ofReused(kind, List.of(name)));
+    }
     unlink(piece);
     remove(piece);
+  }
+
+  /** Records that a piece has taken its name from another, until the name leaves the list. */
+  void markReused(Utf8Text name) {
+    if (!isReused(name)) {
+      reused = reused == null ? new BitSet() : reused;
+      reused.set(find(name));
+      planHash.add(PartHash.ofReused(kind, List.of(name)));
+    }
+  }
+
+  boolean isReused(Utf8Text name) {
+    return reused != null && has(name) && reused.get(find(name));
+  }
+
+  boolean hasReused() {
+    return reused != null && !reused.isEmpty();
+  }
+
+  /** Returns the reused names in list order. They are valid until the plan next changes. */
+  List<Utf8Text> reusedInOrder() {
+    return hasReused() ? inOrder().stream().filter(this::isReused).toList() : List.of();
   }
 
   private int endOfTimeline(int value) {

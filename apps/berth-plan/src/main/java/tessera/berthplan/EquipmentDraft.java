@@ -42,6 +42,7 @@ final class EquipmentDraft {
   /** The pieces of each call that the draft writes. */
   private final List<BitSet> writtenPieces = new ArrayList<>();
 
+  private boolean isGuarded;
   private int grownCount;
   private int grownBytes;
 
@@ -87,10 +88,24 @@ final class EquipmentDraft {
 
   /** A guarded operation marks a name as reused by both adding and removing it. */
   void noteReuse(List<Utf8Text> toAdd, List<Utf8Text> toRemove) {
+    isGuarded = true;
     if (reused.isEmpty()) {
       reused = new HashSet<>();
     }
     toAdd.stream().filter(new HashSet<>(toRemove)::contains).forEach(reused::add);
+  }
+
+  /**
+   * Checks the names that the edit gives a call. Without the list's guard, nothing says whether
+   * they were chosen before or after they passed to other pieces.
+   */
+  Optional<Rejection> checkChosenNames(List<Utf8Text> names) {
+    return isGuarded || !equipment.hasReused()
+        ? Optional.empty()
+        : names.stream()
+            .filter(equipment::isReused)
+            .findFirst()
+            .flatMap(name -> Rejections.reused(equipment.kind(), name));
   }
 
   /** Checks that the written calls' pieces exist, and notes their numbers for the later steps. */
@@ -183,6 +198,11 @@ final class EquipmentDraft {
       }
     }
     added.forEach(equipment::append);
+  }
+
+  /** Marks the names that have passed to other pieces, once the draft is committed. */
+  void recordReuse() {
+    reused.stream().filter(equipment::has).forEach(equipment::markReused);
   }
 
   /**

@@ -32,6 +32,8 @@ enum JsonKeyword {
   IF_BERTHS("ifBerths"),
   IF_CRANES("ifCranes"),
   IF_TIME_ZONE("ifTimeZone"),
+  REUSED_BERTHS("reusedBerths"),
+  REUSED_CRANES("reusedCranes"),
   /** Any name that is none of these. */
   OTHER("");
 

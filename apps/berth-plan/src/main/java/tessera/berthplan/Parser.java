@@ -18,7 +18,11 @@ import tessera.app.ParseCache;
  */
 final class Parser {
   /** A parsed plan that has not yet been validated. */
-  record Contents(Op.Equip equipment, List<Call> calls) {}
+  record Contents(
+      Op.Equip equipment,
+      List<Call> calls,
+      List<Utf8Text> reusedBerths,
+      List<Utf8Text> reusedCranes) {}
 
   /** The fields that an operation may have. */
   private record Form(List<JsonKeyword> fields, int bits) {
@@ -86,6 +90,8 @@ final class Parser {
     List<Utf8Text> berths = List.of();
     List<Utf8Text> cranes = List.of();
     List<Call> calls = List.of();
+    List<Utf8Text> reusedBerths = List.of();
+    List<Utf8Text> reusedCranes = List.of();
     Utf8Text timeZone = null;
     in.beginObject();
     for (JsonKeyword field = in.nextField(); field != null; field = in.nextField()) {
@@ -93,12 +99,17 @@ final class Parser {
         case BERTHS -> berths = in.list(JsonInput::name);
         case CRANES -> cranes = in.list(JsonInput::name);
         case CALLS -> calls = callsById(in, keepVersions);
+        case REUSED_BERTHS -> reusedBerths = in.list(JsonInput::name);
+        case REUSED_CRANES -> reusedCranes = in.list(JsonInput::name);
         case TIME_ZONE -> timeZone = in.text(Limits.MAX_NAME_BYTES);
         default -> throw in.error("is unknown; a plan has berths, cranes and calls");
       }
     }
     return new Contents(
-        new Op.Equip(berths, List.of(), cranes, List.of(), timeZone, QuayGuard.NONE), calls);
+        new Op.Equip(berths, List.of(), cranes, List.of(), timeZone, QuayGuard.NONE),
+        calls,
+        reusedBerths,
+        reusedCranes);
   }
 
   private static List<Call> callsById(JsonInput in, boolean keepVersions) {

@@ -4,13 +4,14 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import tessera.app.StateHash;
 
 /**
  * Defines a plan's hash, which any client can compute from the state's JSON.
  *
- * <p>Each berth, crane, call and custom field, and the time zone if there is one, is a
+ * <p>Each berth, crane, reused name, call and custom field, and the time zone if there is one, is a
  * <em>part</em>, encoded as these fields in a row:
  *
  * <pre>
@@ -19,6 +20,7 @@ import tessera.app.StateHash;
  * "call", id, vessel, berth, the number of cranes, each crane, start, end, note, version
  * "field", its call's id, its name, its value
  * "timeZone", its name
+ * "reused", "berth" or "crane", the name
  * </pre>
  *
  * <p>A number is 8 bytes, little-endian, in two's complement. A string is the number of its UTF-8
@@ -31,6 +33,7 @@ final class PartHash {
 
   private static final Utf8Text CALL = Utf8Text.of("call");
   private static final Utf8Text FIELD = Utf8Text.of("field");
+  private static final Utf8Text REUSED = Utf8Text.of("reused");
   private static final Utf8Text TIME_ZONE = Utf8Text.of("timeZone");
 
   /**
@@ -63,6 +66,14 @@ final class PartHash {
     StateHash sum = StateHash.ZERO;
     for (int i = 0; i < names.size(); i++) {
       sum = sum.plus(of(kind, i == 0 ? Utf8Text.EMPTY : names.get(i - 1), names.get(i)));
+    }
+    return sum;
+  }
+
+  static StateHash ofReused(EquipmentKind kind, Collection<Utf8Text> names) {
+    StateHash sum = StateHash.ZERO;
+    for (Utf8Text name : names) {
+      sum = sum.plus(begin(REUSED).string(Utf8Text.of(kind.toString())).string(name).finish());
     }
     return sum;
   }

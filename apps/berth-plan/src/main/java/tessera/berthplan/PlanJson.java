@@ -7,7 +7,8 @@ import java.util.stream.Stream;
 /**
  * Writes a plan as compact JSON, and says what each part adds to its size without writing it. Every
  * part is counted with a comma, so a whole plan's count is up to three bytes too high. The time
- * zone and a call's custom fields are left out where there are none.
+ * zone, the reused names and a call's custom fields are left out where there are none. Reused names
+ * are not counted, so recording one never makes a plan full.
  */
 final class PlanJson {
   static final int EMPTY_BYTES = "{'berths':[],'cranes':[],'calls':{}}".length();
@@ -29,6 +30,8 @@ final class PlanJson {
   private static final Utf8Text CALL_VERSION = syntax(",'version':");
   private static final Utf8Text CALL_FIELDS = syntax(",'fields':{");
   private static final Utf8Text TIME_ZONE = syntax(",'timeZone':");
+  private static final Utf8Text REUSED_BERTHS = syntax(",'reusedBerths':[");
+  private static final Utf8Text REUSED_CRANES = syntax(",'reusedCranes':[");
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
@@ -41,13 +44,18 @@ final class PlanJson {
   }
 
   static byte[] write(
-      List<Utf8Text> berths,
-      List<Utf8Text> cranes,
+      Equipment ofBerths,
+      Equipment ofCranes,
       List<Call> calls,
       Utf8Text timeZone,
       int countedBytes) {
+    List<Utf8Text> berths = ofBerths.inOrder();
+    List<Utf8Text> cranes = ofCranes.inOrder();
+    List<Utf8Text> reusedBerths = ofBerths.reusedInOrder();
+    List<Utf8Text> reusedCranes = ofCranes.reusedInOrder();
+    int reusedBytes = bytesOf(REUSED_BERTHS, reusedBerths) + bytesOf(REUSED_CRANES, reusedCranes);
     long spareCommas = Stream.of(berths, cranes, calls).filter(list -> !list.isEmpty()).count();
-    var out = new PlanJson(countedBytes - (int) spareCommas);
+    var out = new PlanJson(countedBytes + reusedBytes - (int) spareCommas);
     out.put(BERTHS).names(berths).put(CRANES).names(cranes).put(CALLS);
     for (int i = 0; i < calls.size(); i++) {
       out.commaBefore(i).call(calls.get(i));
@@ -56,7 +64,7 @@ final class PlanJson {
     if (timeZone.length() > 0) {
       out.put(TIME_ZONE).string(timeZone);
     }
-    out.put('}');
+    out.unlessEmpty(REUSED_BERTHS, reusedBerths).unlessEmpty(REUSED_CRANES, reusedCranes).put('}');
     if (out.at != out.json.length) {
       throw new IllegalStateException("a plan's JSON has the size that was counted");
     }
@@ -122,6 +130,13 @@ final class PlanJson {
     return bytes;
   }
 
+  /** The closing bracket takes the place of the last comma. */
+  private static int bytesOf(Utf8Text opening, List<Utf8Text> names) {
+    return names.isEmpty()
+        ? 0
+        : opening.length() + names.stream().mapToInt(PlanJson::bytesOfEquipment).sum();
+  }
+
   private static int bytesOf(long number) {
     long magnitude = Math.abs(number) | 1;
     // 1233 / 4096 approximates log10(2), so this is the number of digits or one less.
@@ -157,6 +172,10 @@ final class PlanJson {
       commaBefore(i).string(names.get(i));
     }
     return this;
+  }
+
+  private PlanJson unlessEmpty(Utf8Text opening, List<Utf8Text> names) {
+    return names.isEmpty() ? this : put(opening).names(names).put(']');
   }
 
   private PlanJson commaBefore(int index) {

@@ -25,6 +25,13 @@ final class Rejections {
     return of("changed", subjectAndVerb + " been changed since");
   }
 
+  static Optional<Rejection> reused(EquipmentKind kind, Utf8Text name) {
+    String guard = kind == EquipmentKind.BERTH ? "ifBerths" : "ifCranes";
+    return of(
+        "changed",
+        kind + " '" + name + "' had its name from another, so an edit that uses it needs " + guard);
+  }
+
   static Optional<Rejection> hadNoVersion(Utf8Text id) {
     return of("changed", "call '" + id + "' had no version before this edit");
   }

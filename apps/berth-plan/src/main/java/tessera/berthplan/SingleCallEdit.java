@@ -86,6 +86,9 @@ final class SingleCallEdit {
    * @param isHeld whether the {@link #sketch} must have the pieces of a call that stays put
    */
   boolean check(BerthPlan plan, long seq, boolean isHeld) {
+    if (plan.hasReusedNames() && op.hasText()) {
+      return false;
+    }
     Calls calls = plan.calls();
     boolean needsPieces = isHeld || op.moves();
     if (needsPieces) {

@@ -300,6 +300,82 @@ class BerthPlanTest {
     assertThat(edit(guarded + ",{'op':'amend','id':'a','set':{'berth':'B1'}}")).isEqualTo(APPLIED);
   }
 
+  private static String reuse(String kind, String name, String list) {
+    return ("{'op':'equip','removeKIND':['NAME']},"
+            + "{'op':'equip','addKIND':['NAME'],'removeKIND':['NAME'],'ifKIND':[LIST]},"
+            + "{'op':'equip','addKIND':['NAME']}")
+        .replace("KIND", kind)
+        .replace("NAME", name)
+        .replace("LIST", list);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          changed | {'op':'book','call':{'id':'b','berth':'B2','start':5,'end':6}}
+          changed | {'op':'book','call':{'id':'b','berth':'B1','cranes':['C3'],'start':5,'end':6}}
+          changed | {'op':'amend','id':'a','set':{'berth':'B2'}}
+          changed | {'op':'amend','id':'a','set':{'cranes':['C1','C3']}}
+          changed | {'op':'amend','id':'a','set':{'cranes':['C3']}},{'op':'equip','ifBerths':['B1','B2']}
+          applied | {'op':'amend','id':'a','set':{'cranes':['C3']}},{'op':'equip','ifCranes':['C1','C2','C3']}
+          applied | {'op':'equip','ifBerths':['B1','B2']},{'op':'amend','id':'a','set':{'berth':'B2'}}
+          applied | {'op':'amend','id':'a','set':{'berth':'B1','cranes':['C1']}}
+          applied | {'op':'amend','id':'a','set':{'note':'late','end':9}}
+          applied | {'op':'cancel','id':'a'}
+          """)
+  void aReusedNameIsGivenOnlyWithAGuard(String outcome, String ops) {
+    plan.recordReusedNames();
+    String both =
+        reuse("Berths", "B2", "'B1','B2'") + "," + reuse("Cranes", "C3", "'C1','C2','C3'");
+    assertThat(edit(both + "," + book("a", "B2", 0, 1))).isEqualTo(APPLIED);
+    var restored = (BerthPlan) app.restore(plan.toJson());
+    assertThat(restored.hash()).isEqualTo(plan.hash()).isEqualTo(app.hashOf(plan.toJson()));
+    assertThat(plan.matchesItsHash()).isTrue();
+
+    assertThat(restored.hold(json("[" + ops + "]")) instanceof Rejection no ? no.reason() : APPLIED)
+        .isEqualTo(outcome);
+    assertThat(edit(ops)).isEqualTo(outcome);
+  }
+
+  @Test
+  void aReusedNameIsListedWhileItIsOnTheBoard() {
+    plan.recordReusedNames();
+    var first = plan.hash();
+    edit(reuse("Berths", "B2", "'B1','B2'"));
+    edit("{'op':'equip','removeBerths':['B2']},{'op':'equip','addBerths':['B2']}");
+    assertThat(new String(plan.toJson(), UTF_8)).endsWith(",\"reusedBerths\":[\"B2\"]}");
+    assertThat(plan.hash()).isNotEqualTo(first);
+
+    edit("{'op':'equip','removeBerths':['B2']}");
+    edit("{'op':'equip','addBerths':['B2']}");
+
+    assertThat(plan.hash()).isEqualTo(first);
+    assertThat(edit(book("a", "B2", 0, 1))).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aHeldBookingWithoutAGuardHoldsItsNames() {
+    plan.recordReusedNames();
+    var move = (Hold) plan.hold(json("[" + book("a", "B2", 0, 1) + "]"));
+
+    assertThat(edit(reuse("Berths", "B2", "'B1','B2'"))).isEqualTo(Rejection.HELD);
+    assertThat(edit(reuse("Berths", "B1", "'B1','B2'"))).isEqualTo(APPLIED);
+
+    move.apply(++seq);
+    assertThat(plan.calls().size()).isOne();
+  }
+
+  @Test
+  void aPlanListsOnlyItsOwnNamesAsReusedAndEachOnce() {
+    for (String names : List.of("'B3'", "'B1','B1'")) {
+      assertThatThrownBy(() -> create("{'berths':['B1'],'reusedBerths':[" + names + "]}"))
+          .isInstanceOf(BadInputException.class);
+    }
+  }
+
   @Test
   void aGuardOfTheQuayAndAChangeToItHoldEachOther() {
     String guarded = "{'op':'equip','ifBerths':['B1','B2'],'ifTimeZone':''}";

@@ -18,6 +18,8 @@ import tessera.api.Answer;
 import tessera.api.Request;
 import tessera.app.App;
 import tessera.app.BadInputException;
+import tessera.app.ReusedNames;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.directory.BoardEntry;
 import tessera.directory.BoardSettings;
@@ -217,7 +219,11 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
                   + apps.stream().map(App::name).toList());
     }
     try {
-      app.get().create(request.initJson());
+      if (app.get().create(request.initJson()) instanceof ReusedNames plan
+          && plan.hasReusedNames()
+          && mirror.directory().format() < Formats.REUSED_NAMES) {
+        return malformed("init: leave out the reused names, or run 'upgrade finalize' first");
+      }
       return obstacle;
     } catch (BadInputException e) {
       return malformed("init: " + e.getMessage());

@@ -64,6 +64,9 @@ public final class Formats {
   /** A berth plan says "held" instead of "full" if its holds may free the room. */
   public static final int ROOM_OF_HOLDS = 12;
 
+  /** A berth plan records the names that pass to another berth or crane. */
+  public static final int REUSED_NAMES = 13;
+
   /** A board's time can be set back. */
   public static final int TIME_CORRECTIONS = 12;
 

@@ -27,20 +27,6 @@ final class OpenWrongAnswersTest extends NorthScenario {
   private static final String AURORA = book("aurora", "B1", 0, 10);
 
   @Test
-  @ExpectedToFail(value = "a berth has no identity but its name", withExceptions = Violation.class)
-  void aBookingDoesNotGoToAnotherBerthThatHasTakenTheName() {
-    beginWithNorthOn(3, A, B, C);
-    Request booking = edit(1, AURORA, "north");
-    assertConfirmed(ask(edit(2, "{\"op\":\"equip\",\"removeBerths\":[\"B1\"]}", "north"), A));
-    confirmAddition("B1", A);
-
-    Answer late = ask(booking, A);
-
-    require(
-        !(late instanceof Answer.Confirmed), "a ship gets the berth that was meant", "%s", late);
-  }
-
-  @Test
   @ExpectedToFail(
       value = "a survivor cannot tell that entry from a confirmed one",
       withExceptions = Violation.class)

@@ -9,6 +9,7 @@ import tessera.app.App;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
+import tessera.app.ReusedNames;
 import tessera.app.SelfCheckingState;
 import tessera.app.SizedState;
 import tessera.app.State;
@@ -61,7 +62,8 @@ public final class ObservedApp implements App {
   }
 
   /** One replica's state. */
-  static final class ObservedState implements SizedState, SelfCheckingState, VersionedState {
+  static final class ObservedState
+      implements SizedState, SelfCheckingState, VersionedState, ReusedNames {
     private final State state;
     private final List<Change> changes = new ArrayList<>();
     private final List<Tag> holds = new ArrayList<>();
@@ -158,6 +160,18 @@ public final class ObservedApp implements App {
     @Override
     public byte[] toJson() {
       return state.toJson();
+    }
+
+    @Override
+    public void recordReusedNames() {
+      if (state instanceof ReusedNames own) {
+        own.recordReusedNames();
+      }
+    }
+
+    @Override
+    public boolean hasReusedNames() {
+      return state instanceof ReusedNames own && own.hasReusedNames();
     }
 
     @Override
