@@ -16,8 +16,8 @@ A row has its client's URLs, and the part of the cluster's id that restores keep
 
 ## Cost
 
-A restored edit waits for the `cluster` answer. Only the URLs count if a server tells no id, as one of an earlier release or one that cannot reach the directory. A row of an earlier release has neither, and goes to the next client of its subject, as it did.
+A restored edit waits for the `cluster` answer. At first the URLs counted wherever an id was missing, and a row of `4ee577bd`, which has neither, went to the next client of its subject. Both were guesses. A restored edit now waits until a server tells the id, and one that may have met a cluster without recording it is reported as unknown. Only an edit that was made before any server answered is meant for whatever is at its URLs.
 
 ## Test
 
-`tabs.test.ts`: "is not sent to another cluster" and "an edit that an earlier release has stored is sent". `servers.test.ts` checks the id.
+`tabs.test.ts`: "is not sent to another cluster" and "an edit that was stored without its cluster is reported once, and is not sent". `servers.test.ts` checks the id.

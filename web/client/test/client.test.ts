@@ -298,6 +298,7 @@ describe("resending", () => {
     disk.edits.set(1, {
       id: 1,
       parts: [{ board: "north", ops: [{ op: "equip", addBerths: ["B9"] }] }],
+      cluster: cluster.id.slice(0, -8),
       name: { client, n, at: cluster.time(), after: [0] },
     });
     ines.close();

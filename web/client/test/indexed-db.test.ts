@@ -75,7 +75,7 @@ test("one new tab takes over the edits of all closed ones, and each still follow
 });
 
 // Such a row names neither its cluster nor its servers.
-test.fails("an edit that an earlier release stored goes to no other cluster", async () => {
+test("an edit that an earlier release stored goes to no other cluster", async () => {
   const tab = new Map<string, string>();
   const { store } = await load(tab);
   await store.write([edit(1)], []);

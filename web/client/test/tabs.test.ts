@@ -169,7 +169,7 @@ describe("the edit of a closed client", () => {
   );
 });
 
-test("an edit that an earlier release has stored is sent", async () => {
+test("an edit that was stored without its cluster is reported once, and is not sent", async () => {
   const opening = indexedDB.open("tessera", 1);
   opening.onupgradeneeded = () => {
     const edits = opening.result.createObjectStore("edits", { keyPath: ["shelf", "id"] });
@@ -179,10 +179,61 @@ test("an edit that an earlier release has stored is sent", async () => {
     edits.put({ id: 3, parts, name, shelf: "5f2c", subject: "ines", savedAt: Date.now() });
   };
 
-  await browser.connect("ines");
+  const [edit] = (await browser.connect("ines")).unanswered.current();
   await browser.run(1_000);
 
-  expect(world.cluster.board("notes").events).toMatchObject([{ client: "former", n: 3 }]);
+  expect(edit?.state).toMatchObject({ status: "unknown", reason: "other_cluster" });
+  expect(applied()).toEqual([]);
+  expect(
+    (await browser.connect("ines", browser.tab({ blind: true }))).unanswered.current(),
+  ).toEqual([]);
+});
+
+test("a stored edit is not sent while the servers cannot tell their cluster", async () => {
+  await leave(await browser.connect("ines"), "old");
+  const refusal = { status: "refused", reason: "catching_up" };
+  world.cluster.tamper = (it) => ("servers" in it ? { ...it, ...refusal } : it);
+  await browser.connect("ines");
+  await browser.run(2_000);
+  expect(applied()).toEqual([]);
+
+  world.cluster.tamper = (it) => it;
+  await browser.run(5_000);
+
+  expect(applied()).toEqual(["old"]);
+});
+
+test("a tab with a narrower token leaves stored edits, and those behind them, to a wider one", async () => {
+  world.cluster.create("secret", json, []);
+  const [wide, closed] = [await browser.connect("ines"), await browser.connect("ines")];
+  await browser.run(200);
+  setNetwork(false);
+  closed.edit(
+    { board: "secret", ops: [] },
+    { board: "notes", ops: [{ op: "add", path: "/-", value: 1 }] },
+  );
+  append(closed, 2);
+  await browser.run(200);
+  closed.close();
+  setNetwork(true);
+  world.cluster.fate = ({ boards }) => ("secret" in boards ? "malformed" : "served");
+  world.cluster.tamper = (it) => (it.reason === "malformed" ? { ...it, reason: "forbidden" } : it);
+
+  const narrow = await browser.connect("ines");
+  const taken = narrow.unanswered.current();
+  await browser.run(40_000);
+  expect(taken.map((it) => it.state)).toMatchObject(
+    Array(2).fill({ status: "unknown", reason: "forbidden" }),
+  );
+  narrow.edit({ board: "notes", ops: [] });
+  await browser.run(1_000);
+  expect(world.cluster.board("notes").events).toHaveLength(1);
+
+  world.cluster.fate = () => "served";
+  append(wide, 3);
+  await browser.run(5_000);
+
+  expect(applied()).toEqual([1, 2, 3]);
 });
 
 test.each([false, true])(

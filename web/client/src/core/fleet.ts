@@ -313,7 +313,7 @@ export class Fleet implements LinkOwner, Home {
 
   onCluster(answer: Answer<Ok<Cluster>>): void {
     if (answer.status !== "ok") {
-      // Edits must not wait for a directory that is down, so the URLs stand for the cluster then.
+      // New edits must not wait for a directory that is down.
       this.hasAskedForCluster ||= !["unreachable", "unauthorized"].includes(answer.reason);
       return;
     }

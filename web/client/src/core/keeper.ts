@@ -44,6 +44,11 @@ export class Keeper {
     return outcome?.status === "failed" ? undefined : outcome;
   }
 
+  /** See `Store.giveBack`. If that fails, the edit is still in the store. */
+  async giveBack(edit: LocalEdit): Promise<void> {
+    await this.#store.giveBack?.(edit.id).catch(() => {});
+  }
+
   async #write(
     edit: LocalEdit,
     put: readonly LocalEdit[],

@@ -59,6 +59,12 @@ export class Leftovers {
     return isEarly ? discovery.then(() => this.#send(boards)) : this.#send(boards);
   }
 
+  /** More edits may have been left by a client that knew this cluster by other URLs. */
+  onClusterKnown(): void {
+    this.#outbox?.onClusterKnown();
+    void this.send([]);
+  }
+
   /** Returns the adopted edits that the board lacks at `seq`, and has or may get later. */
   after(board: string, seq: number): readonly LocalEdit[] {
     const later = (this.#adopted.get(board) ?? []).filter(

@@ -2,7 +2,7 @@ import type { Edit, Outcome, Part } from "./api.ts";
 import type { Inverse } from "./model.ts";
 import { type Changes, changesOf } from "./positions.ts";
 import { Standing } from "./replacements.ts";
-import type { Name, Screen, StoredEdit } from "./store.ts";
+import { type Name, type Screen, type StoredEdit, UNKNOWN_CLUSTER } from "./store.ts";
 import type { Answer, Verdict } from "./wire.ts";
 
 /** How to undo an edit on one board. */
@@ -104,7 +104,8 @@ export class LocalEdit implements Edit {
     // A stored edit that already has a name may have been sent by the previous client.
     if (name) this.doubts.add(name);
     this.#stage = name ? "following" : "queued";
-    this.cluster = cluster;
+    // An edit without a maker is from a release that recorded no cluster.
+    this.cluster = cluster ?? (name || stored.maker === undefined ? UNKNOWN_CLUSTER : undefined);
     this.undoes = undoes;
     this.needs = new Set(needs);
     this.unseen = new Set(stored.unseen);

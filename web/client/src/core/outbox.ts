@@ -1,5 +1,6 @@
 import type { Applied, BoardStatus, Edit, Outcome, Part } from "./api.ts";
 import type { Credentials } from "./credentials.ts";
+import { DeniedEdits, isDenial, type Lack } from "./denied-edits.ts";
 import { CLOSED, type Fleet } from "./fleet.ts";
 import { Keeper } from "./keeper.ts";
 import { LocalEdit, withVersions } from "./local-edit.ts";
@@ -7,7 +8,14 @@ import { clientId } from "./names.ts";
 import { Pipeline } from "./pipeline.ts";
 import { excludeOtherMakers, excludeStrangers } from "./premises.ts";
 import { Signal } from "./signal.ts";
-import { MAX_EARLIER_NAMES, type Name, type Store, type StoredEdit, withEarlier } from "./store.ts";
+import {
+  MAX_EARLIER_NAMES,
+  type Name,
+  type Store,
+  type StoredEdit,
+  UNKNOWN_CLUSTER,
+  withEarlier,
+} from "./store.ts";
 import { type Names, submit } from "./submission.ts";
 import { isMisdirected, misdirected, orphaned, oversized } from "./unsendable.ts";
 import { Versions } from "./versions.ts";
@@ -70,6 +78,7 @@ export class Outbox implements Names {
    */
   readonly #unsettled = new Map<string, Map<string, number>>();
   readonly #versions = new Versions();
+  readonly #denied = new DeniedEdits();
   readonly #seen = new Map<string, number>();
   /** How many of the open edits are replaced. */
   #replaced = 0;
@@ -126,6 +135,15 @@ export class Outbox implements Names {
   /** Another outbox sends these edits before those that wait here. */
   onAdopted(strangers: readonly LocalEdit[]): void {
     for (const edit of this.#open.values()) excludeStrangers(edit, strangers);
+  }
+
+  /** Without its cluster, the next client could not resend an edit that has a name. */
+  onClusterKnown(): void {
+    for (const edit of this.#open.values()) {
+      if (edit.cluster !== undefined) continue;
+      edit.cluster = this.#fleet.cluster;
+      void this.#keeper.save(edit);
+    }
   }
 
   nextId(): number {
@@ -225,6 +243,10 @@ export class Outbox implements Names {
 
   see(board: string, seq: number): void {
     if (seq >= this.seen(board)) this.#seen.set(board, seq);
+  }
+
+  hasStore(): boolean {
+    return this.#keeper.hasStore();
   }
 
   /** An edit that no later client can resume is not worth a read of its whole board. */
@@ -389,15 +411,32 @@ export class Outbox implements Names {
   async #lead(edit: LocalEdit): Promise<void> {
     const fleet = this.#fleet;
     const elsewhere = edit.cluster !== fleet.cluster && (await misdirected(fleet, edit));
+    if (elsewhere && edit.cluster === UNKNOWN_CLUSTER) return this.#finish(edit, elsewhere);
     if (elsewhere) {
       await this.#keeper.save(edit);
       return this.#end(edit, elsewhere);
     }
+    const isTaken = edit.id <= this.#lastRestoredId;
+    const denial = isTaken ? this.#denied.before(edit) : undefined;
+    if (denial) return this.#giveBack(edit, denial);
     let outcome = seenApplied(edit) ?? orphaned(edit, this.#versions);
     if (edit.guesses.size > 0) outcome ??= await this.#owner.correct(edit);
     const successors = () => (edit.parts.length === 1 ? this.#pipelinesLedBy(edit)[0] : undefined);
     outcome ??= oversized(edit) ?? (await submit(fleet, this, edit, successors));
-    if (outcome !== undefined) await this.#finish(edit, outcome);
+    if (outcome === undefined) return;
+    await (isTaken && isDenial(outcome)
+      ? this.#giveBack(edit, outcome)
+      : this.#finish(edit, outcome));
+  }
+
+  /** The edit stays in the store, for a client whose token allows it. */
+  async #giveBack(edit: LocalEdit, denial: Lack): Promise<void> {
+    if (edit.stage !== "leading") return;
+    edit.advance("decided");
+    const outcome = this.#denied.add(edit, denial);
+    this.#remember(edit, outcome);
+    await this.#keeper.giveBack(edit);
+    this.#end(edit, outcome);
   }
 
   /** Takes back a name under which the edit can never be applied, and returns it. */

@@ -65,8 +65,10 @@ export class Session implements Client {
       session.close();
       throw error;
     }
-    // More edits may have been left by a client that knew this cluster by other URLs.
-    fleet.onClusterKnown = () => void session.#leftovers.send([]);
+    fleet.onClusterKnown = () => {
+      session.#outbox.onClusterKnown();
+      session.#leftovers.onClusterKnown();
+    };
     if (fleet.cluster !== undefined) fleet.onClusterKnown();
     return session;
   }

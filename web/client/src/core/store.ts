@@ -19,6 +19,12 @@ export interface Store {
    */
   write(put: readonly StoredEdit[], remove: readonly number[]): Promise<void>;
 
+  /**
+   * Leaves an edit that this client has taken over to the other clients at once, and does not take
+   * it again. Without this, it waits in the store until this client has closed.
+   */
+  giveBack?(id: number): Promise<void>;
+
   /** Calls the listener when a client that has taken over one of these edits gives it a name. */
   onNamedElsewhere?(listener: (id: number, name: Name) => void): void;
 
@@ -34,6 +40,9 @@ export interface Home {
   readonly cluster: string | undefined;
 }
 
+/** Stands for the cluster of an edit that may have met one, and has not recorded which. */
+export const UNKNOWN_CLUSTER = "unknown";
+
 /** See `Store.write`. */
 export class TakenOver extends Error {
   constructor() {
@@ -45,7 +54,7 @@ export class TakenOver extends Error {
 export interface StoredEdit {
   readonly id: number;
   readonly parts: readonly Part[];
-  /** See `Home.cluster`. The edit is sent to no other. */
+  /** See `Home.cluster`. The edit is sent to no other. It has none until a server has told one. */
   readonly cluster?: string | undefined;
   /** Present if it may have been sent. */
   readonly name?: Name | undefined;

@@ -7,7 +7,15 @@ import { expiryOf, isTimelyAtServer, isVoterDown, learnSeq, MAX_AHEAD_MILLIS } f
 import type { Retries } from "./retry.ts";
 import { MAX_EARLIER_NAMES, type Name } from "./store.ts";
 import { displaced } from "./unsendable.ts";
-import { type Answer, type Denial, ended, isRetryable, type Ok, type Verdict } from "./wire.ts";
+import {
+  type Answer,
+  type Cluster,
+  type Denial,
+  ended,
+  isRetryable,
+  type Ok,
+  type Verdict,
+} from "./wire.ts";
 
 /** How long a server may work on one attempt before the client tries another server. */
 const ATTEMPT_MILLIS = 2_000;
@@ -32,6 +40,7 @@ export interface Names {
   /** Returns the edit's boards of which the client has no `seq`, and expects none from a live copy. */
   unseenBoardsOf(edit: LocalEdit): string[];
   see(board: string, seq: number): void;
+  hasStore(): boolean;
   /** Whether the live copy of one of the edit's boards is stalled. */
   isStalled(edit: LocalEdit): boolean;
 }
@@ -112,14 +121,20 @@ export async function submit(
     searchHistory(fleet, names, edit, sent, answer, successors()?.clearSeqs);
   let name = edit.name;
   let isAbsent = false;
+  let hasAskedForCluster = false;
   let mayOvertake = name === undefined;
 
   while (edit.stage === "leading") {
     if (name === undefined) {
       const at = fleet.time();
-      if (at === undefined) {
-        const answer = await fleet.ask<Ok<object>>(decider, { type: "ping" }, retries);
-        if (answer.status === "ok") continue;
+      // A name is stored with the cluster's id, unless no server can tell that.
+      const lacksCluster = names.hasStore() && fleet.cluster === undefined && !hasAskedForCluster;
+      if (at === undefined || lacksCluster) {
+        const type = at === undefined ? "ping" : "cluster";
+        const answer = await fleet.ask<Ok<Cluster>>(decider, { type }, retries);
+        if (type === "cluster") fleet.onCluster(answer);
+        hasAskedForCluster ||= type === "cluster" && fleet.hasAskedForCluster;
+        if (answer.status === "ok" || (type === "cluster" && hasAskedForCluster)) continue;
         if (!isRetryable(answer) || !hasPatience(answer)) return ended("failed", answer);
         await retries.pause();
         continue;

@@ -3,28 +3,32 @@
 import type { Outcome } from "./api.ts";
 import type { Fleet } from "./fleet.ts";
 import { awaitedBy, type LocalEdit } from "./local-edit.ts";
+import { UNKNOWN_CLUSTER } from "./store.ts";
 import type { Versions } from "./versions.ts";
-import { type Cluster, isRetryable, type Ok } from "./wire.ts";
+import { type Cluster, ended, isRetryable, type Ok } from "./wire.ts";
 
 /** The API's limit. A far larger edit gets no answer at all, since its connection is closed. */
 const MAX_EDIT_BYTES = 256 * 1_024;
 
 export function isMisdirected({ cluster }: Fleet, edit: LocalEdit): boolean {
-  return edit.cluster !== undefined && cluster !== undefined && edit.cluster !== cluster;
+  return edit.cluster !== undefined && edit.cluster !== cluster;
 }
 
-/** Ends an edit that was made for another cluster than the one that answers. It stays in the store. */
+/** Ends an edit unless it is known to be meant for the cluster that answers. */
 export async function misdirected(fleet: Fleet, edit: LocalEdit): Promise<Outcome | undefined> {
   const retries = fleet.retries();
-  while (edit.cluster !== undefined && !fleet.hasAskedForCluster && edit.isPending()) {
+  while (edit.cluster !== undefined && fleet.cluster === undefined && edit.isPending()) {
     const answer = await fleet.ask<Ok<Cluster>>(edit.decider, { type: "cluster" }, retries);
     fleet.onCluster(answer);
-    if (answer.status === "invalid")
-      return { status: "unknown", reason: answer.reason, message: answer.message };
-    if (isRetryable(answer)) await retries.pause();
+    if (answer.status === "invalid") return ended("unknown", answer);
+    if (!isRetryable(answer)) break;
+    await retries.pause();
   }
-  if (!isMisdirected(fleet, edit)) return undefined;
-  const message = "it was made for another cluster, and is kept for a client of that one";
+  if (!isMisdirected(fleet, edit) || !edit.isPending()) return undefined;
+  const message =
+    edit.cluster === UNKNOWN_CLUSTER
+      ? "it was stored without the id of its cluster, so it is not sent"
+      : "it was made for another cluster, and is kept for a client of that one";
   return { status: "unknown", reason: "other_cluster", message };
 }
 

@@ -60,10 +60,14 @@ export function keysOf({ shelf, id, origin }: Row): [shelf: string, id: number][
       ];
 }
 
-/** Until a server has told a client its cluster, their URLs stand for it. */
+/**
+ * Whether a client takes the row. Until a server has told it its cluster, it goes by the URLs, and
+ * compares the ids before it sends the edit. An edit that has met no cluster is meant for its URLs.
+ */
 export function belongsTo(home: Home | undefined, { cluster, servers }: Row): boolean {
   if (home?.cluster !== undefined && cluster !== undefined) return home.cluster === cluster;
-  return !home || !servers || servers.some((url) => home.servers.includes(url));
+  if (!home || !servers) return home?.cluster === undefined;
+  return servers.some((url) => home.servers.includes(url));
 }
 
 /**

@@ -58,6 +58,8 @@ class Shelf implements Store {
   readonly #sources = new Map<number, Takeover["from"][]>();
   /** The edits that another client has said it has, which holds even if the database is deleted. */
   readonly #surrendered = new Set<number>();
+  /** The origins of the edits that this client has given back. */
+  readonly #givenBack = new Set<string | undefined>();
   readonly #listeners: ((id: number, name: Name) => void)[] = [];
   #subject: string | undefined;
   #home: Home | undefined;
@@ -120,6 +122,23 @@ class Shelf implements Store {
     const refusal = (await this.#batch.refusals).get(write);
     if (refusal) throw refusal;
   };
+
+  /** The edit goes to a shelf that no client has, and keeps its id there. */
+  readonly giveBack = (id: number): Promise<void> =>
+    this.#inTurn(async () => {
+      if (this.#isClosed) return;
+      const shelf = `${this.#id}-left`;
+      await this.#transact("readwrite", async (rows) => {
+        const row = await rows.get([this.#id, id]);
+        if (row === undefined) return;
+        this.#givenBack.add(row.origin);
+        await Promise.all([
+          rows.delete([this.#id, id]),
+          rows.put({ ...row, shelf, takenBy: shelf }),
+        ]);
+      });
+      for (const each of [this.#shelved, this.#sources]) each.delete(id);
+    });
 
   readonly close = (): void => {
     this.#isClosed = true;
@@ -303,7 +322,8 @@ class Shelf implements Store {
   }
 
   #mayTake(row: Row): boolean {
-    return row.shelf !== this.#id && row.subject === this.#subject && belongsTo(this.#home, row);
+    const isOthers = row.shelf !== this.#id && !this.#givenBack.has(row.origin);
+    return isOthers && row.subject === this.#subject && belongsTo(this.#home, row);
   }
 }
 
