@@ -20,6 +20,6 @@ The fingerprint now covers the text both as it was sent and with its `seq`s put 
 
 A resend that puts in some `seq`s, and leaves a relative version of a settled edit, is `out_of_order`, as the guide says. Each form has 20 bits of its own, so about one in 500,000 reuses that differ only in a version goes unnoticed.
 
-## What is left
+## Versions that cannot be compared
 
-A version that only the lost servers can have given is not compared, since they may have confirmed the predecessor under that number. Nor are the versions of an edit that was redone from a kept copy. To call a true resend `reused` would be worse.
+The lost servers may have confirmed the predecessor under any of their numbers, so a version that only they can have given proves nothing either way. At first such an attempt got the outcome, since to call a true resend `reused` seemed worse. Both are guesses. It is now `expired`, and the history shows what was applied under that name.

@@ -20,8 +20,4 @@ Sending all `seq`s with each release would have enlarged every move for the sake
 
 ## Cost
 
-A deletion takes one more entry on each partner for every 128 unsettled moves of the last five minutes. It waits up to six minutes for such a partner that is down or full. A move whose first board does not exist is `refused` while another of its boards is out of reach.
-
-## What is left
-
-It does not wait for a partner that is written off. If that one returns, the resend is 404.
+A deletion takes one more entry on each partner for every 128 unsettled moves of the last five minutes. It waits up to six minutes for such a partner that is down, full or written off. At first it did not wait for one that is written off, and the resend was 404 once that had returned. Two scenarios in `PartlyLostMoveTest` that delete such a decider now allow for the wait. A move whose first board does not exist is `refused` while another of its boards is out of reach.

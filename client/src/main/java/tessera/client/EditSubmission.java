@@ -282,21 +282,21 @@ final class EditSubmission extends RetryingRequest {
       freeSlot(true);
     }
     switch (answer.status) {
-      case "confirmed" -> onConfirmed(answer.seqs);
+      case "confirmed" -> onConfirmed(answer);
       case "rejected" -> onRejected(answer);
       default -> onInvalid(link, answer);
     }
   }
 
-  /** The answer does not say which try was applied. If the history cannot either, n stands. */
+  /** Before format 13 an answer names no earlier try, so only the history tells which it was. */
   @SuppressWarnings("FutureReturnValueIgnored") // Its failure is handled.
-  private void onConfirmed(Map<String, Long> seqs) {
-    var confirmed = new Outcome.Confirmed(n, seqs);
-    if (earlierTries.isEmpty()) {
-      finish(confirmed);
+  private void onConfirmed(ServerMessage answer) {
+    Map<String, Long> seqs = answer.seqs;
+    if (earlierTries.isEmpty() || answer.appliedN != 0) {
+      finish(new Outcome.Confirmed(earlierTries.isEmpty() ? n : answer.appliedN, seqs));
       return;
     }
-    long seq = confirmed.seq(board);
+    long seq = seqs.getOrDefault(board, 0L);
     edits
         .queries
         .history(board, seq - 1, 1)
@@ -304,7 +304,7 @@ final class EditSubmission extends RetryingRequest {
         .thenAccept(
             page -> {
               boolean isFound = !page.isEmpty() && page.get(0).seq() == seq;
-              finish(isFound ? new Outcome.Confirmed(page.get(0).n(), seqs) : confirmed);
+              finish(new Outcome.Confirmed(isFound ? page.get(0).n() : 0, seqs));
             });
   }
 

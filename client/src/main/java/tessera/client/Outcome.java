@@ -9,8 +9,9 @@ public sealed interface Outcome {
   /**
    * The edit is durable, and was applied exactly once on each of its boards.
    *
-   * @param n together with {@link Session#id()}, the id under which watchers see the edit. It is
-   *     that of the last try if the history could not tell which was applied
+   * @param n together with {@link Session#id()}, the id under which watchers see the edit. It is 0
+   *     if the edit had several tries, and neither the answer nor the history told which was
+   *     applied
    * @param seqs the edit's position on each board
    */
   record Confirmed(long n, Map<String, Long> seqs) implements Outcome {

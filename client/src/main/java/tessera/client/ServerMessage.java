@@ -23,6 +23,9 @@ final class ServerMessage {
   boolean isBeforeLoss;
   Map<String, Long> seqs = Map.of();
 
+  /** The {@code n} of the earlier try that a confirmation names, or 0. */
+  long appliedN;
+
   String board = "";
   long seq;
   String hash = "";
@@ -107,6 +110,7 @@ final class ServerMessage {
       case "time" -> timeMillis = in.integer();
       case "expiresAt" -> expiresAtMillis = in.integer();
       case "seqs" -> seqs = in.integers();
+      case "appliedAs" -> appliedN = object(in).n;
       case "beforeLoss" -> isBeforeLoss = in.verbatim().equals("true");
       case "follows" -> knowsFollows = in.verbatim().equals("true");
       case "board" -> board = in.string();

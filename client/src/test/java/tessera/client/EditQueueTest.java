@@ -126,7 +126,7 @@ final class EditQueueTest {
 
     session.close();
 
-    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(2, Map.of("east", 4L)));
+    assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(0, Map.of("east", 4L)));
   }
 
   @Test
@@ -649,16 +649,12 @@ final class EditQueueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a confirmation does not say which try was applied",
-      withExceptions = AssertionError.class)
   void aRetryThatItsEarlierTryConfirmsHasThatNumberWithoutTheHistory() {
     var outcome = session.edit(EAST);
     world.next().fail("unknown", "");
     world.next().fail("rejected", "held");
 
-    world.next().confirm("east", 4);
-    world.next().fail("invalid", "gone");
+    world.next().answer("'status':'confirmed','seqs':{'east':4},'appliedAs':{'client':'me','n':1}");
 
     assertThat(outcome).isCompletedWithValue(new Outcome.Confirmed(1, Map.of("east", 4L)));
   }

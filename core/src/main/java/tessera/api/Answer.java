@@ -37,8 +37,16 @@ public sealed interface Answer
     return new Unknown("the servers did not reach an outcome");
   }
 
-  /** A final outcome: the edit is durable, and was applied at these sequence numbers. */
-  record Confirmed(Map<String, Long> seqs) implements Answer {}
+  /**
+   * A final outcome: the edit is durable, and was applied at these sequence numbers.
+   *
+   * @param appliedAs the earlier try that was applied, if it was not this one
+   */
+  record Confirmed(Map<String, Long> seqs, @Nullable EditId appliedAs) implements Answer {
+    public Confirmed(Map<String, Long> seqs) {
+      this(seqs, null);
+    }
+  }
 
   /**
    * A final outcome: no board applied the edit. The reason held on {@code board} at {@code seq}.

@@ -33,7 +33,8 @@ public final class AnswerCodec {
     EDITS,
     /** Only format 12 has it, in answer to a request that this build never makes. */
     REDO_POINT,
-    EXPIRED_HISTORY
+    EXPIRED_HISTORY,
+    CONFIRMED_AS
   }
 
   private AnswerCodec() {}
@@ -41,10 +42,14 @@ public final class AnswerCodec {
   public static void write(Answer answer, Encoder out) {
     if (answer instanceof Answer.Confirmed confirmed) {
       Map<String, Long> seqs = confirmed.seqs();
-      out.choice(Kind.CONFIRMED).number(seqs.size());
+      EditId appliedAs = confirmed.appliedAs();
+      out.choice(appliedAs == null ? Kind.CONFIRMED : Kind.CONFIRMED_AS).number(seqs.size());
       boolean isSorted = seqs.size() == 1 || seqs instanceof TreeMap;
       for (var seq : (isSorted ? seqs : new TreeMap<>(seqs)).entrySet()) {
         out.string(seq.getKey()).number(seq.getValue());
+      }
+      if (appliedAs != null) {
+        appliedAs.write(out);
       }
     } else if (answer instanceof Answer.Rejected rejected) {
       out.choice(Kind.REJECTED).string(rejected.board()).number(rejected.seq());
@@ -128,6 +133,7 @@ public final class AnswerCodec {
     return switch (kind) {
       case BATCH -> new Answer.Batch(in.list(AnswerCodec::readBatched));
       case CONFIRMED -> new Answer.Confirmed(readSeqs(in));
+      case CONFIRMED_AS -> new Answer.Confirmed(readSeqs(in), EditId.read(in));
       case REJECTED -> new Answer.Rejected(in.string(), in.number(), in.string(), in.string());
       case REFUSED ->
           new Answer.Refused(in.choice(Answer.Refused.Reason.values()), in.string(), in.int31());

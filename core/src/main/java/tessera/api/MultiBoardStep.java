@@ -235,10 +235,13 @@ public sealed interface MultiBoardStep extends Request {
 
   /**
    * Asks a voter whether an edit is committed there. The answer is {@link Answer.Reached} if it is,
-   * or is settled and so may have been, {@link Answer.Verdict#WAIT} if it is held and undecided,
+   * {@link #SETTLED} if it may have been, {@link Answer.Verdict#WAIT} if it is held and undecided,
    * and otherwise {@link Answer.Verdict#RELEASE}. It changes nothing.
    */
   record Inquire(String board, EditId id, long fingerprint) implements MultiBoardStep {
+    /** The edit's client has settled it. An earlier release takes this for "committed". */
+    public static final Answer SETTLED = new Answer.Reached(NO_SEQ);
+
     @Override
     public void write(Encoder out) {
       boolean isOfFormat10 = fingerprint == Fingerprint.NONE;

@@ -16,6 +16,13 @@ public final class BoardRefusals {
           "a different edit has already used this \"client\" and \"n\", so this one is not applied;"
               + " give each edit a new n, and each run of a program a new random client");
 
+  /** The answer to an attempt that may be the edit which has its name, or a different one. */
+  static final Answer INCOMPARABLE =
+      new Answer.Invalid(
+          Answer.Invalid.Reason.EXPIRED,
+          "an edit of this name was judged, but the board has lost edits since and cannot compare"
+              + " their versions; its history tells what became of the edit");
+
   /** The vote of a board that knows a different edit by that name. No client sees it. */
   static final Answer.Rejected VOTE_ON_REUSED =
       new Answer.Rejected(

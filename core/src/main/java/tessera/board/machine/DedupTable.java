@@ -85,7 +85,9 @@ public final class DedupTable {
     var moves = new ArrayList<Move>();
     forEachOutcome(
         (id, atMillis, outcome) -> {
-          if (atMillis >= floorMillis && outcome.other() instanceof Answer.Confirmed confirmed) {
+          if (atMillis >= floorMillis
+              && !outcome.isAppliedHereAlone()
+              && outcome.other() instanceof Answer.Confirmed confirmed) {
             moves.add(new Move(id, atMillis, outcome.fingerprint(), confirmed));
           }
         });

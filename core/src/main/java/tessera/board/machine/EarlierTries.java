@@ -2,11 +2,13 @@ package tessera.board.machine;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.Fingerprint;
 import tessera.app.Rejection;
+import tessera.base.Formats;
 
 /**
  * Applies an edit once although its client has given it several names.
@@ -23,16 +25,27 @@ record EarlierTries(BoardStateMachine machine, BoardMessage.Edit retry) {
       if (outcome == null && table.isSettled(name)) {
         return DedupTable.settled(name);
       }
-      if (outcome != null && outcome.other() == null) {
+      if (outcome != null && outcome.isAppliedHereAlone()) {
         Answer answer = machine.outcomeOf(retry.named(name));
-        if (answer instanceof Answer.Confirmed) {
-          var same = EditOutcome.appliedAt(outcome.seq(), retry.fingerprint());
-          table.remember(retry.id(), retry.atMillis(), retry.settled(), same);
+        // The retry itself says that it is the same edit, whatever versions it names.
+        if (!(answer instanceof Answer.Confirmed) && !BoardRefusals.INCOMPARABLE.equals(answer)) {
+          return answer;
         }
-        return answer;
+        EditOutcome same = confirmedBy(name, outcome);
+        table.remember(retry.id(), retry.atMillis(), retry.settled(), same);
+        return same.answerTo(retry.fingerprint(), machine.content().name());
       }
     }
     return null;
+  }
+
+  private EditOutcome confirmedBy(EditId name, EditOutcome earlier) {
+    if (machine.format() < Formats.APPLIED_TRIES) {
+      return EditOutcome.appliedAt(earlier.seq(), retry.fingerprint());
+    }
+    var named = new Answer.Confirmed(Map.of(machine.content().name(), earlier.seq()), name);
+    return new EditOutcome(
+        earlier.seq(), requireNonNullElse(earlier.other(), named), retry.fingerprint());
   }
 
   /**

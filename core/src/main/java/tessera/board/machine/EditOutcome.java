@@ -9,7 +9,7 @@ import tessera.api.Fingerprint;
  * The final outcome of an edit. Nearly all edits are confirmed on this board alone, and need only
  * their {@code seq}.
  *
- * @param other the answer in any other case
+ * @param other the answer in any other case. A retry that an earlier try has confirmed has both
  * @param fingerprint that of the edit whose outcome this is
  */
 record EditOutcome(long seq, @Nullable Answer other, long fingerprint) {
@@ -19,6 +19,10 @@ record EditOutcome(long seq, @Nullable Answer other, long fingerprint) {
 
   static EditOutcome of(Answer answer, long fingerprint) {
     return new EditOutcome(0, answer, fingerprint);
+  }
+
+  boolean isAppliedHereAlone() {
+    return seq != 0;
   }
 
   boolean isOfOtherEdit(long attemptsFingerprint) {

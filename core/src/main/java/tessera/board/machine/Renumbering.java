@@ -34,7 +34,7 @@ record Renumbering(String board, long keptSeq, long firstSeq) {
     if (answer instanceof Answer.Confirmed confirmed) {
       var seqs = new TreeMap<>(confirmed.seqs());
       applyTo(seqs);
-      return new Answer.Confirmed(seqs);
+      return new Answer.Confirmed(seqs, confirmed.appliedAs());
     }
     return answer instanceof Answer.Rejected no && no.board().equals(board)
         ? new Answer.Rejected(board, of(no.seq()), no.reason(), no.message())

@@ -13,7 +13,7 @@ import tessera.base.Formats;
  * board may have forgotten those {@code seq}s, or an accepted loss may have changed them. So the
  * outcome has a <em>split</em> fingerprint: one part covers all but the versions, one the text as
  * it was sent, and one the text with its {@code seq}s. A resend must match the first, and one of
- * the others.
+ * the others. If the versions cannot be compared, the attempt gets no outcome.
  */
 final class VersionedResends {
   private static final long RESOLVED_BITS = (1L << 20) - 1;
@@ -60,9 +60,13 @@ final class VersionedResends {
     attempt = attempt.withOps(RelativeVersions.respell(attempt.opsJson()), attempt.fingerprint());
     byte[] ops = resolve(attempt);
     if (matches(outcome, attempt.opsJson(), SENT_BITS)
-        || !outcome.isOfOtherEdit(withAnyVersions(attempt.opsJson()))
         || (ops != null && matchesResolved(outcome, ops))) {
       return outcome.answerTo(outcome.fingerprint(), board);
+    }
+    // An edit that was redone in format 12 has a fingerprint without versions.
+    if (!outcome.isOfOtherEdit(withAnyVersions(attempt.opsJson()))
+        || (ops != null && namesLostVersion(ops) && matches(outcome, ops, 0))) {
+      return BoardRefusals.INCOMPARABLE;
     }
     return ops == null ? BoardRefusals.NO_SUCH_VERSION : otherwise;
   }
@@ -78,15 +82,16 @@ final class VersionedResends {
 
   private boolean matchesResolved(EditOutcome outcome, byte[] ops) {
     return matches(outcome, ops, RESOLVED_BITS)
-        || renumbered.renumberings().stream().anyMatch(loss -> matchesAcross(loss, outcome, ops));
+        || renumbered.renumberings().stream()
+            .map(loss -> RelativeVersions.replaceAbsolute(ops, loss::formerOf))
+            .anyMatch(former -> matches(outcome, former, RESOLVED_BITS));
   }
 
   /** The lost servers may have confirmed the edit's predecessor under any of their numbers. */
-  private boolean matchesAcross(Renumbering loss, EditOutcome outcome, byte[] ops) {
-    byte[] former = RelativeVersions.replaceAbsolute(ops, loss::formerOf);
-    byte[] withoutLost =
-        RelativeVersions.replaceAbsolute(ops, seq -> loss.isLost(seq) ? 0 : loss.formerOf(seq));
-    return matches(outcome, former, Arrays.equals(former, withoutLost) ? RESOLVED_BITS : 0);
+  private boolean namesLostVersion(byte[] ops) {
+    return renumbered.renumberings().stream()
+        .map(loss -> RelativeVersions.replaceAbsolute(ops, seq -> loss.isLost(seq) ? 0 : seq))
+        .anyMatch(withoutLost -> !Arrays.equals(ops, withoutLost));
   }
 
   /** The outcome's fingerprint is split only if its attempt had relative versions. */

@@ -14,6 +14,7 @@ import tessera.api.Answer;
 import tessera.api.MultiBoardStep;
 import tessera.api.MultiBoardStep.HandOver.Move;
 import tessera.base.Formats;
+import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.DedupTable;
 import tessera.runtime.Clock;
 
@@ -21,7 +22,8 @@ import tessera.runtime.Clock;
  * Gives the confirmations of a board that is being deleted to their edits' other boards, so that a
  * resend still gets its outcome.
  *
- * <p>The deletion waits for a board that does not answer, but only until the edits have expired.
+ * <p>The deletion waits for a board that does not answer or is written off, but only until the
+ * edits have expired.
  */
 public final class OutcomeHandover {
   private static final long STEP_NANOS = SECONDS.toNanos(1);
@@ -76,7 +78,7 @@ public final class OutcomeHandover {
           if (isTaken) {
             last.clear();
           }
-          if (moves.isEmpty() || given instanceof Answer.Invalid) {
+          if (moves.isEmpty() || BoardRefusals.saysDeleted(given, other)) {
             owed.remove(other);
           } else if (isTaken) {
             sendNext(other);

@@ -21,6 +21,8 @@ public final class RejectionCheck {
   public enum Finding {
     NOT_COMMITTED,
     SILENT_VOTER,
+    /** A voter has forgotten whether it has applied the edit, since its client has settled it. */
+    SETTLED,
     COMMITTED
   }
 
@@ -43,7 +45,9 @@ public final class RejectionCheck {
   }
 
   private void onAnswer(String voter, Answer given) {
-    if (given instanceof Answer.Reached) {
+    if (given.equals(MultiBoardStep.Inquire.SETTLED)) {
+      finding = finding == Finding.COMMITTED ? finding : Finding.SETTLED;
+    } else if (given instanceof Answer.Reached) {
       finding = Finding.COMMITTED;
     } else if (finding == Finding.NOT_COMMITTED
         && !BoardRefusals.saysDeleted(given, voter)

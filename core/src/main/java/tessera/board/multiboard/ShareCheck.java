@@ -72,7 +72,8 @@ public final class ShareCheck {
 
   private void countDown() {
     if (--unanswered == 0) {
-      done.accept(objection != null ? objection : new Answer.Confirmed(seqs));
+      done.accept(
+          objection != null ? objection : new Answer.Confirmed(seqs, remembered.appliedAs()));
     }
   }
 }

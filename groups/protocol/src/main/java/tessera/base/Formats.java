@@ -121,6 +121,9 @@ public final class Formats {
   /** A feed's subscriber can pause it, and its source says that it is behind or delayed. */
   public static final int FEED_PROGRESS = 12;
 
+  /** The confirmation of a retry names the earlier try that was applied. */
+  public static final int APPLIED_TRIES = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -143,9 +143,11 @@ final class LostOutcomesTest extends NorthScenario {
 
     Answer second = ask(retry, A);
 
-    assertConfirmed(second);
-    assertThat(ask(note, D)).isEqualTo(second);
+    var first = (Answer.Confirmed) ask(note, D);
+    assertThat(second).isEqualTo(new Answer.Confirmed(first.seqs(), new EditId("s", "ines", 2)));
     assertThat(ask(retry, D)).isEqualTo(second);
+    var third = edit(5, annotate("aurora", 1), "north");
+    assertThat(ask(third.retrying(List.of(new EditId("s", "ines", 4))), D)).isEqualTo(second);
   }
 
   @Test
@@ -184,6 +186,22 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
+  void aYoungMoveThatAVoterKnowsToBeSettledIsNotCalledExpiredAfterALoss() {
+    beginWithNorthOn(6, D, E, F);
+    fleet.createBoard("east", A, B, C);
+    fleet.createBoard("west", A, B, C);
+    Request early = edit(1, RIVAL, "north", "west");
+    Request.Edit next = edit(2, AURORA, "east", "west");
+    assertConfirmed(ask(new Request.Edit("s", "ines", 2, next.atMillis(), 1, next.parts()), A));
+    fleet.runFor(CALM);
+    loseTheMajority();
+    fleet.runFor(CALM);
+
+    assertTurnedDown(early, D, Answer.Invalid.Reason.SETTLED, "settled");
+    assertTurnedDown(edit(1, RIVAL, "north", "west"), D, Answer.Invalid.Reason.SETTLED, "settled");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "only its own time shows that a copy is from before the loss",
       withExceptions = Violation.class)
@@ -214,7 +232,8 @@ final class LostOutcomesTest extends NorthScenario {
     Answer second = ask(retryOfTheNote(), A);
 
     require(
-        !(second instanceof Answer.Confirmed) || second.equals(first),
+        !(second instanceof Answer.Confirmed again)
+            || again.seqs().equals(((Answer.Confirmed) first).seqs()),
         "an edit is applied once",
         "%s after %s",
         second,

@@ -2,6 +2,7 @@ package tessera.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Answer.Invalid.Reason.EXPIRED;
 import static tessera.api.Answer.Invalid.Reason.MALFORMED;
 import static tessera.api.Answer.Invalid.Reason.NO_SUCH_BOARD;
 import static tessera.api.Answer.Invalid.Reason.SETTLED;
@@ -21,12 +22,10 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
 import tessera.board.machine.BoardRefusals;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 
 /** Tests that final answers are true and stay so, and that hopeless requests get one. */
@@ -120,19 +119,28 @@ final class TrueAnswersTest extends NorthScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a deletion does not wait for a board that is written off",
-      withExceptions = Violation.class)
   void aVoterThatWasWrittenOffMeanwhileKnowsTheOutcomeToo() {
     Request move = confirmAMoveAndStopItsVoter();
     order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
-    order(new Command.Delete("east"), A);
+    assertThat(ask(new Command.Delete("east"), A)).isInstanceOf(Answer.Unknown.class);
     fleet.restart(D, E, F);
     fleet.runFor(CALM);
 
     Answer again = ask(move, A);
 
     require(again instanceof Answer.Confirmed, "a resend gets the first outcome", "%s", again);
+  }
+
+  @Test
+  void aDeletionGoesOnOnceItsWrittenOffVoterIsDeleted() {
+    confirmAMoveAndStopItsVoter();
+    order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
+    ask(new Command.Delete("east"), A);
+
+    order(new Command.Delete("north"), A);
+    fleet.runFor(CALM);
+
+    assertTurnedDown(new Request.Barrier("east"), A, NO_SUCH_BOARD, "east");
   }
 
   private Request confirmAMoveAndStopItsVoter() {
@@ -250,8 +258,8 @@ final class TrueAnswersTest extends NorthScenario {
     assertThat(seqOf(ask(amendment(0, seq), D))).isEqualTo(seq + 1);
     assertThat(ask(edit(2, 0, 0, ifVersion(seq, annotate("aurora", 9))), D))
         .isEqualTo(BoardRefusals.REUSED);
-    long toldByTheLostServers = 7;
-    assertThat(seqOf(ask(amendment(0, toldByTheLostServers), D))).isEqualTo(seq + 1);
+    long beforeTheLoss = 2;
+    assertThat(seqOf(ask(amendment(0, beforeTheLoss), D))).isEqualTo(seq + 1);
     assertThat(ask(amendment(0, seq + 1), D)).isEqualTo(BoardRefusals.REUSED);
     assertThat(ask(amendment(1, -99), D)).isInstanceOf(Answer.Refused.class);
   }
@@ -272,16 +280,13 @@ final class TrueAnswersTest extends NorthScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the lost servers may have confirmed its predecessor under either number",
-      withExceptions = Violation.class)
   void aReusedNameThatDiffersOnlyInALostVersionIsNotConfirmed() {
     surviveWithABookingAndItsAmendment();
-    seqOf(ask(amendment(0, 7), D));
 
-    Answer other = ask(amendment(0, 8), D);
-
-    require(!(other instanceof Answer.Confirmed), "no edit gets another's outcome", "%s", other);
+    // The lost servers may have confirmed its predecessor under either number.
+    for (long version : List.of(7L, 8L)) {
+      assertTurnedDown(amendment(0, version), D, EXPIRED, "history");
+    }
   }
 
   private void surviveWithABookingAndItsAmendment() {

@@ -73,6 +73,11 @@ public final class ResponseJson {
     Answer answer = reply.answer().forClients();
     if (answer instanceof Answer.Confirmed confirmed) {
       json.raw(CONFIRMED).name(SEQS).numbers(confirmed.seqs());
+      if (confirmed.appliedAs() != null) {
+        json.name("appliedAs").beginObject();
+        json.field("client", confirmed.appliedAs().client()).field("n", confirmed.appliedAs().n());
+        json.endObject();
+      }
     } else if (answer instanceof Answer.Rejected rejected) {
       error(json, "rejected", rejected.reason(), rejected.message());
       if (rejected.isWorthRetrying()) {
