@@ -335,7 +335,7 @@ public final class Archive {
     boolean isBrief =
         buffer.bytes() >= settings.bufferBytes()
             && Merge.takes(buffer.bytes(), settings, upkeep.room());
-    PackStore.Job<Long> job =
+    PackStore.Job<PackStore.Added> job =
         () -> store.add(buffer, isBrief ? BlockCodec.QUICK_LEVEL : BlockCodec.LEVEL);
     if (hasStarted) {
       store.submit(job, this::onWritten, this::onFailure);
@@ -344,9 +344,9 @@ public final class Archive {
     }
   }
 
-  private void onWritten(long lastBatch) {
-    record.setLastBatch(lastBatch);
-    streams.forEach(stream -> stream.onPacked(sealed.buffer(), lastBatch));
+  private void onWritten(PackStore.Added pack) {
+    record.setLastBatch(pack.batch());
+    streams.forEach(stream -> stream.onPacked(sealed.buffer(), pack));
     if (isFailing) {
       LOG.info("The history is being written again.");
       isFailing = false;

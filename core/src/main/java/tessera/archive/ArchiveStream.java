@@ -375,11 +375,15 @@ public final class ArchiveStream {
   }
 
   /** Is told of each pack, before the log lets go of the entries in it. */
-  void onPacked(WriteBuffer buffer, long batch) {
+  void onPacked(WriteBuffer buffer, PackStore.Added pack) {
+    Ranges corrected = pack.corrected().get(id);
+    if (corrected != null) {
+      markReplaced(corrected);
+    }
     if (!replaced.isEmpty()) {
       Ranges ordinals = Ranges.of(buffer.entriesOf(id)).within(replaced);
       if (!ordinals.isEmpty()) {
-        successors = successors.above(floor).plus(batch, ordinals);
+        successors = successors.above(floor).plus(pack.batch(), ordinals);
         archive.register(this);
         save();
       }

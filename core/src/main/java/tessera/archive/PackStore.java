@@ -33,6 +33,7 @@ final class PackStore {
   private final ArchiveFolder folder;
   private final int blockBytes;
   private final BlockCodec codec = new BlockCodec();
+  private final Corrections corrections = new Corrections();
   private final Set<PackName> overlapping = new HashSet<>();
   private volatile Map<Long, Successors> successors = Map.of();
   private @Nullable List<Pack> packs;
@@ -177,9 +178,15 @@ final class PackStore {
     return packs().stream().mapToLong(Pack::bytes).sum();
   }
 
-  /** Writes the buffer as the newest pack, and returns that pack's number. */
-  long add(WriteBuffer buffer, int level) throws IOException {
+  /**
+   * A new pack's number, and for each stream the entries of which an older one has a wrong copy.
+   */
+  record Added(long batch, Map<Long, Ranges> corrected) {}
+
+  /** Writes the buffer as the newest pack. */
+  Added add(WriteBuffer buffer, int level) throws IOException {
     List<Pack> all = packs();
+    Map<Long, Ranges> corrected = corrections.in(buffer, all);
     // A full disk does not record the newest number, and that pack may be gone.
     for (Successors each : successors.values()) {
       lastBatch = Math.max(lastBatch, each.all().get(each.all().size() - 1).batch());
@@ -192,7 +199,7 @@ final class PackStore {
         }
       }
       writer.finish().ifPresent(all::add);
-      return ++lastBatch;
+      return new Added(++lastBatch, corrected);
     } finally {
       writer.abandon();
     }

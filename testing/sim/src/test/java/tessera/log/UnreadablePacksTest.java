@@ -11,10 +11,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.archive.Archive;
 import tessera.archive.Entry;
 import tessera.archive.EntryPage;
+import tessera.archive.Ranges;
 import tessera.log.ArchiveFixture.Owner;
 import tessera.sim.check.Violation;
 import tessera.sim.world.SimulatedArchive.ReadErrors;
@@ -192,9 +192,6 @@ final class UnreadablePacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replay is not compared with the entries that it writes again",
-      withExceptions = Violation.class)
   void anEntryThatAReplayHasCorrectedDoesNotShowOnceItsSuccessorIsLost() {
     owner.append(1, 100);
     archive.awaitUpkeep();
@@ -210,6 +207,7 @@ final class UnreadablePacksTest {
 
     Violation.require(
         owner.stream.missing().contains(501), "a history shows no replaced entry", "it holds one");
+    assertThat(owner.stream.missing()).isEqualTo(Ranges.of(500, 501));
   }
 
   @Test
