@@ -9,12 +9,18 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds {@link tessera.runtime.Disk#writeUnitBytes} in what the file system and device report. */
-final class WriteUnit {
+/**
+ * Finds {@link tessera.runtime.Disk#writeUnitBytes} in what the file system and the device report,
+ * and what the operator declares.
+ */
+public final class WriteUnit {
+  /** The smallest segment still holds sixteen batches that are padded to this. */
+  public static final int MAX_DECLARED_BYTES = 256 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(WriteUnit.class);
 
-  /** Larger figures come from network and copy-on-write file systems, which tear nothing. */
-  private static final int MAX_BYTES = 64 << 10;
+  /** A larger unit costs so much padding that an operator must ask for it. */
+  private static final int MAX_UNDECLARED_BYTES = 64 << 10;
 
   private interface Figure {
     long read() throws IOException;
@@ -22,14 +28,42 @@ final class WriteUnit {
 
   private WriteUnit() {}
 
-  static int of(Path folder) {
+  /** Returns whether an operator may declare this unit. */
+  public static boolean isValid(long bytes) {
+    return bytes >= SECTOR_BYTES && MAX_DECLARED_BYTES % bytes == 0;
+  }
+
+  /**
+   * Returns the unit of the folder's disk.
+   *
+   * @param declaredBytes what the operator says that it is at least, or 0
+   * @throws IOException if the device reports a unit that only an operator can settle
+   */
+  public static int of(Path folder, int declaredBytes) throws IOException {
+    long block = orSector(() -> Files.getFileStore(folder).getBlockSize());
     return Math.max(
-        orSector(() -> Files.getFileStore(folder).getBlockSize()),
-        orSector(() -> ofDevice(deviceOf(folder))));
+        // Larger blocks come from network and copy-on-write file systems, which tear nothing.
+        isUsual(block) ? (int) block : SECTOR_BYTES,
+        choose(orSector(() -> ofDevice(deviceOf(folder))), declaredBytes));
+  }
+
+  static int choose(long reportedBytes, int declaredBytes) throws IOException {
+    if (declaredBytes == 0 && !isUsual(reportedBytes)) {
+      throw new IOException(
+          ("its device writes %d KiB at once, so a loss of power could destroy synced data."
+                  + " Use another device, or declare its write unit (--write-unit)")
+              .formatted(reportedBytes >> 10));
+    }
+    // Some virtual devices report a preferred size that no log could be padded to.
+    return isValid(reportedBytes) ? Math.max((int) reportedBytes, declaredBytes) : declaredBytes;
+  }
+
+  private static boolean isUsual(long bytes) {
+    return isValid(bytes) && bytes <= MAX_UNDECLARED_BYTES;
   }
 
   /** Takes the folder in which Linux describes a device or one of its partitions. */
-  static int ofDevice(Path described) {
+  static long ofDevice(Path described) {
     Path device =
         Files.exists(described.resolve("partition"))
             ? described.resolve("..").normalize()
@@ -41,7 +75,7 @@ final class WriteUnit {
             : List.of("queue/physical_block_size");
     return figures.stream()
         .map(device::resolve)
-        .mapToInt(file -> orSector(() -> Long.parseLong(Files.readString(file).strip())))
+        .mapToLong(file -> orSector(() -> Long.parseLong(Files.readString(file).strip())))
         .reduce(SECTOR_BYTES, Math::max);
   }
 
@@ -52,10 +86,9 @@ final class WriteUnit {
     return Path.of("/sys/dev/block", major + ":" + minor).toRealPath();
   }
 
-  private static int orSector(Figure figure) {
+  private static long orSector(Figure figure) {
     try {
-      long bytes = figure.read();
-      return bytes > SECTOR_BYTES && MAX_BYTES % bytes == 0 ? (int) bytes : SECTOR_BYTES;
+      return Math.max(figure.read(), SECTOR_BYTES);
     } catch (IOException | UnsupportedOperationException | IllegalArgumentException e) {
       LOG.debug("The unit in which the disk writes is not reported", e);
       return SECTOR_BYTES;

@@ -1,6 +1,7 @@
 package tessera.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WriteUnitTest {
   @ParameterizedTest
@@ -15,6 +17,7 @@ final class WriteUnitTest {
     "sda, 512, 512, 4096",
     "sda, 16384, 16384, 16384",
     "nvme0n1, 4096, 65536, 65536",
+    "nvme0n1, 4096, 131072, 131072",
     "md0, 4096, 65536, 4096",
     "sda, unknown, 512, 4096"
   })
@@ -30,5 +33,20 @@ final class WriteUnitTest {
 
     assertThat(WriteUnit.ofDevice(device)).isEqualTo(unit);
     assertThat(WriteUnit.ofDevice(partition)).isEqualTo(unit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0, 4", "64, 0, 64", "4, 32, 32", "16, 8, 16", "128, 4, 128", "1024, 256, 256"})
+  void theLargerOfTheReportedAndTheDeclaredUnitCounts(int reported, int declared, int unit)
+      throws IOException {
+    assertThat(WriteUnit.choose(reported << 10, declared << 10)).isEqualTo(unit << 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 128, 1024})
+  void aDeviceWithAnUnusualUnitIsRefusedUntilOneIsDeclared(int reported) {
+    assertThatIOException()
+        .isThrownBy(() -> WriteUnit.choose(reported << 10, 0))
+        .withMessageContaining(reported + " KiB at once");
   }
 }

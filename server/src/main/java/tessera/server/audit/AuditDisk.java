@@ -18,8 +18,8 @@ public final class AuditDisk {
   private final JournalFiles files;
 
   /** Guards the files from now on, since the server's log may take long to recover. */
-  public AuditDisk(Path folder, FileSync sync) {
-    this.files = new JournalFiles(folder, folder.resolve("audit.reserve"), sync);
+  public AuditDisk(Path folder, int writeUnitBytes, FileSync sync) {
+    this.files = new JournalFiles(folder, folder.resolve("audit.reserve"), writeUnitBytes, sync);
     var unused = FileGuard.start("audit-guard", files::putBack);
   }
 

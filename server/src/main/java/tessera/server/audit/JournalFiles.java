@@ -53,6 +53,7 @@ final class JournalFiles {
   private final Path folder;
   private final GuardedFolder files;
   private final JournalReserve reserve;
+  private final UnitCopy unitCopy;
   private final FileSync sync;
   private boolean isReserveAllocated;
 
@@ -71,8 +72,9 @@ final class JournalFiles {
   /** The files that another program has shortened, and that have not been looked at since. */
   private final Set<String> shortened = ConcurrentHashMap.newKeySet();
 
-  JournalFiles(Path folder, Path reserve, FileSync sync) {
-    this.reserve = new JournalReserve(reserve, sync);
+  JournalFiles(Path folder, Path reserve, int writeUnitBytes, FileSync sync) {
+    this.unitCopy = new UnitCopy(Path.of(reserve + ".unit"), writeUnitBytes, sync);
+    this.reserve = new JournalReserve(reserve, unitCopy);
     this.sync = sync;
     this.folder = folder;
     this.files = new GuardedFolder(folder, NAME.asMatchPredicate());
@@ -98,11 +100,20 @@ final class JournalFiles {
     if (lengths == null) {
       files.names().forEach(name -> unread.add(journalOf(name)));
       syncFolder();
+      repairTornWrite();
       lengths = new TreeMap<>(Long::compareUnsigned);
       check(lengths);
       allocateReserve();
     }
     return lengths;
+  }
+
+  private void repairTornWrite() {
+    try {
+      unitCopy.repair(name -> NAME.matcher(name).matches() ? folder.resolve(name) : reserve.path());
+    } catch (IOException e) {
+      LOG.error("What a loss of power may have torn is left to the peers: {}", e.toString());
+    }
   }
 
   /** Tries the files again that could not be read, and returns whether none is left. */
@@ -270,15 +281,8 @@ final class JournalFiles {
   }
 
   private void write(long journal, long offset, byte[] bytes) throws IOException {
-    files.change(
-        nameOf(journal),
-        file -> {
-          var rest = ByteBuffer.wrap(bytes);
-          while (rest.hasRemaining()) {
-            file.write(rest, offset + rest.position());
-          }
-          sync.force(file, pathOf(journal), false);
-        });
+    Path path = pathOf(journal);
+    files.change(nameOf(journal), file -> unitCopy.write(file, path, offset, bytes));
     if (offset == 0) {
       syncFolder();
     }
@@ -288,6 +292,7 @@ final class JournalFiles {
     if (!isReserveAllocated) {
       try {
         reserve.allocate();
+        unitCopy.allocate();
         syncFolder();
         isReserveAllocated = true;
       } catch (IOException e) {
@@ -389,7 +394,14 @@ final class JournalFiles {
     Path path = pathOf(journal);
     long length = scan(journal, offset -> onDamage(journal, offset));
     // The sync is needed even if nothing is cut: the last run may have crashed before its own.
-    files.change(nameOf(journal), file -> sync.force(file.truncate(length), path, true));
+    files.change(
+        nameOf(journal),
+        file -> {
+          if (file.size() > length) {
+            unitCopy.truncate(file, path, length);
+          }
+          sync.force(file, path, true);
+        });
     return length;
   }
 

@@ -11,7 +11,6 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import tessera.io.FileSync;
 import tessera.io.GuardedFolder;
 
 /**
@@ -32,7 +31,7 @@ final class JournalReserve {
   record Piece(long journal, long offset, byte[] bytes) {}
 
   private final Path path;
-  private final FileSync sync;
+  private final UnitCopy unitCopy;
   private final String name;
   private final GuardedFolder files;
   private int usedBytes;
@@ -40,11 +39,15 @@ final class JournalReserve {
   /** The start of the file that may hold needed pieces, but could not be judged. */
   private int unjudgedBytes;
 
-  JournalReserve(Path path, FileSync sync) {
-    this.sync = sync;
+  JournalReserve(Path path, UnitCopy unitCopy) {
+    this.unitCopy = unitCopy;
     this.path = path;
     this.name = String.valueOf(path.getFileName());
     this.files = new GuardedFolder(path.resolveSibling(""), name::equals);
+  }
+
+  Path path() {
+    return path;
   }
 
   /** Allocates whatever is missing of the file. */
@@ -53,7 +56,7 @@ final class JournalReserve {
         name,
         file -> {
           if (file.size() < BYTES) {
-            write(file, ByteBuffer.allocate((int) (BYTES - file.size())), file.size());
+            unitCopy.write(file, path, file.size(), new byte[(int) (BYTES - file.size())]);
           }
         });
   }
@@ -113,7 +116,7 @@ final class JournalReserve {
     var out = ByteBuffer.allocate(HEADER_BYTES + length).putInt(0).putInt(length);
     out.putLong(piece.journal()).putLong(piece.offset()).put(piece.bytes());
     try (var file = FileChannel.open(path, WRITE)) {
-      write(file, out.putInt(0, checksum(out, 0, length)).flip(), start);
+      unitCopy.write(file, path, start, out.putInt(0, checksum(out, 0, length)).array());
     }
     usedBytes = start + out.limit();
   }
@@ -125,13 +128,6 @@ final class JournalReserve {
   /** Notes that the journals' own files now have all the pieces. */
   void clear() {
     usedBytes = 0;
-  }
-
-  private void write(FileChannel file, ByteBuffer bytes, long at) throws IOException {
-    while (bytes.hasRemaining()) {
-      file.write(bytes, at + bytes.position());
-    }
-    sync.force(file, path, false);
   }
 
   private static int checksum(ByteBuffer piece, int start, int length) {

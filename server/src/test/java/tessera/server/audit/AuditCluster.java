@@ -53,14 +53,15 @@ final class AuditCluster {
     /** What the server was told to stop for. */
     final List<String> stops = new ArrayList<>();
 
-    /** The next sync fails with this message. */
+    /** The next sync of a journal or of the reserve fails with this message. */
     @Nullable String syncError;
 
     private Server(String name, Path folder) {
       this.process = network.start(name);
       this.folder = folder;
       Executor later = task -> process.clock.timer(task).setAfter(MILLISECONDS.toNanos(1));
-      this.files = new JournalFiles(folder, reserve(), new FileSync(this::force, stops::add));
+      this.files =
+          new JournalFiles(folder, reserve(), 4_096, new FileSync(this::force, stops::add));
       var store = new JournalStore(files, later, later, process.clock);
       var fleet =
           new JournalReplicator.Fleet(
@@ -76,11 +77,15 @@ final class AuditCluster {
 
     private void force(FileChannel file, boolean withMetadata) throws IOException {
       String error = syncError;
-      syncError = null;
-      if (error != null) {
+      if (error != null && !isUnitCopy(file)) {
+        syncError = null;
         throw new IOException(error);
       }
       file.force(withMetadata);
+    }
+
+    private boolean isUnitCopy(FileChannel file) throws IOException {
+      return file.size() == Path.of(reserve() + ".unit").toFile().length();
     }
 
     /** It is outside the folder, so that deleting the folder has the effect of a full disk. */

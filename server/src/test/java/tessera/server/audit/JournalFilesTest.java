@@ -2,13 +2,16 @@ package tessera.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +26,9 @@ final class JournalFilesTest {
   private static final String JOURNAL = "0000000000000001.audit";
   private static final String RESERVE = "audit.reserve";
 
-  private final FileSync sync = new FileSync(FileChannel::force, Assertions::fail);
+  private static final int UNIT_BYTES = 16 << 10;
+
+  private @Nullable Path fileToTear;
   @TempDir Path folder;
 
   @Test
@@ -71,7 +76,9 @@ final class JournalFilesTest {
 
   @Test
   void aReserveThatCouldNotBeReadIsNotOverwrittenAndComesBack() throws IOException {
-    var reserve = new JournalReserve(folder.resolve(RESERVE), sync);
+    var sync = new FileSync(FileChannel::force, Assertions::fail);
+    var copy = new UnitCopy(folder.resolve("copy"), UNIT_BYTES, sync);
+    var reserve = new JournalReserve(folder.resolve(RESERVE), copy);
     reserve.allocate();
     reserve.add(new JournalReserve.Piece(1, 0, LINE), JournalReserve.BYTES);
     makeUnreadable(RESERVE);
@@ -98,25 +105,71 @@ final class JournalFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "records share the unit that the device tears",
-      withExceptions = BrokenPromise.class)
   void aTornWriteOfSixteenKibibytesHarmsNoEarlierRecord() throws IOException {
-    int unit = 16 << 10;
-    JournalFiles files = open();
+    JournalFiles files = open(this::tearIfDue);
     files.append(1, 0, LINE, true);
-    files.append(1, LINE.length, LINE, true);
 
-    byte[] torn = Files.readAllBytes(folder.resolve(JOURNAL));
-    Arrays.fill(torn, (torn.length - LINE.length) / unit * unit, torn.length, (byte) 0);
-    Files.write(folder.resolve(JOURNAL), torn);
+    fileToTear = folder.resolve(JOURNAL);
+    assertThatExceptionOfType(PowerLoss.class)
+        .isThrownBy(() -> files.append(1, LINE.length, LINE, true));
 
-    BrokenPromise.require(
-        !open().page(Cursor.START).entries().isEmpty(), "a synced record stays", "none is left");
+    assertThat(open().page(Cursor.START).entries()).containsExactly(ENTRY);
+  }
+
+  @Test
+  void norDoesOneOfTheReserve() throws IOException {
+    JournalFiles files = open(this::tearIfDue);
+    files.lengths();
+    Files.createDirectory(folder.resolve(JOURNAL)); // Its writes fail, as on a full disk.
+    files.append(1, 0, LINE, true);
+
+    fileToTear = folder.resolve(RESERVE);
+    assertThatExceptionOfType(PowerLoss.class)
+        .isThrownBy(() -> files.append(1, LINE.length, LINE, true));
+
+    Files.deleteIfExists(folder.resolve(JOURNAL));
+    assertThat(open().page(Cursor.START).entries()).containsExactly(ENTRY);
+  }
+
+  @Test
+  void norDoesTheMendingOfALineBetweenOthers() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      open().append(1, (long) i * LINE.length, LINE, true);
+    }
+    byte[] damaged = Files.readAllBytes(folder.resolve(JOURNAL));
+    damaged[LINE.length] ^= 1;
+    Files.write(folder.resolve(JOURNAL), damaged);
+    JournalFiles files = open(this::tearIfDue);
+    files.lengths();
+
+    fileToTear = folder.resolve(JOURNAL);
+    assertThatExceptionOfType(PowerLoss.class)
+        .isThrownBy(() -> files.append(1, LINE.length, LINE, false));
+
+    JournalFiles restarted = open();
+    restarted.append(1, LINE.length, LINE, false);
+    assertThat(restarted.page(Cursor.START).entries()).containsExactly(ENTRY, ENTRY, ENTRY);
+  }
+
+  private static final class PowerLoss extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Cuts the power at the sync of that file, and destroys its first unit. */
+  private void tearIfDue(FileChannel file, boolean withMetadata) throws IOException {
+    if (fileToTear != null && file.size() == Files.size(fileToTear)) {
+      file.write(ByteBuffer.allocate((int) Math.min(UNIT_BYTES, file.size())), 0);
+      throw new PowerLoss();
+    }
   }
 
   private JournalFiles open() {
-    return new JournalFiles(folder, folder.resolve(RESERVE), sync);
+    return open(FileChannel::force);
+  }
+
+  private JournalFiles open(FileSync.Call call) {
+    var sync = new FileSync(call, Assertions::fail);
+    return new JournalFiles(folder, folder.resolve(RESERVE), UNIT_BYTES, sync);
   }
 
   /** A link to itself cannot be opened. */

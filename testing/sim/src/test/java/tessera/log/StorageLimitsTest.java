@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.log.LogFixture.bytes;
 import static tessera.log.LogFixture.replay;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import tessera.sim.check.Violation;
 
-/** Faults that cost one log its synced data, and so lose edits if they hit all replicas alike. */
+/** Shows how far the harm goes of the faults that no log can withstand. */
 final class StorageLimitsTest {
   private final LogFixture rig = new LogFixture(1, LogSettings.small());
 
@@ -22,13 +22,15 @@ final class StorageLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "until the log has been written again, only the memory has its content",
-      withExceptions = AssertionError.class)
-  void aCrashJustAfterTheFilesWereEmptiedLosesNothing() {
+  void aCrashJustAfterTheFilesWereEmptiedLeavesAnEmptyLogAndNoOlderOne() {
+    rig.group(1).append(2, bytes("later"));
+    rig.settle();
     rig.disk.segments().forEach(segment -> rig.disk.destroy(segment, 0));
 
-    assertKept();
+    rig.restart();
+
+    assertThat(rig.log.ledgers(Log.Namespace.GROUP)).isEmpty();
+    assertThat(rig.group(1).state()).as("what would let its replica vote").isNull();
   }
 
   @Test
@@ -49,23 +51,37 @@ final class StorageLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "batches share the unit that the device tears",
-      withExceptions = Violation.class)
-  void aDeviceThatWritesMoreAtOnceThanItReportsTearsNothingThatWasSynced() {
-    rig.disk.writeAtOnce(16); // The log asked for the unit when it started.
-    rig.disk.garbleEveryTornWrite();
-    rig.group(1).append(2, bytes("torn"));
-    rig.log.flush();
+  void aDeviceThatHidesItsUnitDestroysOnlyTheUnitOfTheTornWrite() {
+    int unitBytes = 16 * rig.disk.sectorBytes();
+    var records = new ArrayList<>(List.of("confirmed"));
+    while (rig.find(records.get(records.size() - 1)) < unitBytes) {
+      records.add("record " + records.size());
+      rig.group(1).append(records.size(), bytes(records.get(records.size() - 1)));
+      rig.sync();
+    }
 
-    rig.restart();
+    tearSixteenSectors(records.size() + 1); // The log asked for the unit when it started.
 
-    List<String> kept = replay(rig.group(1));
-    Violation.require(kept.contains("confirmed"), "a synced record stays", "%s", kept);
+    assertThat(replay(rig.group(1))).isEqualTo(records.subList(0, records.size() - 1));
   }
 
-  private void assertKept() {
+  @Test
+  void itDestroysNothingOnceItsUnitIsDeclared() {
+    rig.disk.writeAtOnce(16);
     rig.restart();
-    assertThat(replay(rig.group(1))).containsExactly("confirmed");
+    rig.group(1).append(2, bytes("later"));
+    rig.sync();
+
+    tearSixteenSectors(3);
+
+    assertThat(replay(rig.group(1))).containsExactly("confirmed", "later");
+  }
+
+  private void tearSixteenSectors(long index) {
+    rig.disk.writeAtOnce(16);
+    rig.disk.garbleEveryTornWrite();
+    rig.group(1).append(index, bytes("torn"));
+    rig.log.flush();
+    rig.restart();
   }
 }
