@@ -58,6 +58,7 @@ class CodecsTest {
           List.of("south"),
           5,
           SOME,
+          SOME,
           List.of(new Report.Gap("north", 3, 4)),
           SOME);
   private static final Event.Edit EDIT =

@@ -33,6 +33,7 @@ final class StopCheck {
   private final Set<ServerId> current;
   private final Set<Replica> unfit;
   private final Set<Replica> copying;
+  private final Map<Replica, Integer> unheardBy = new HashMap<>();
   private final Map<ServerId, Report.Vitals> vitals = new HashMap<>();
 
   /** The findings are those of a survey without subjects, which lists the unhealthy replicas. */
@@ -57,6 +58,13 @@ final class StopCheck {
                         .flatMap(List::stream)
                         .map(lane -> new Replica(lane, replica.group())))
             .collect(toSet());
+    for (Report.Replica replica : findings.replicas()) {
+      if (replica.isWorking() && replica.unheard() != null) {
+        replica
+            .unheard()
+            .forEach(lane -> unheardBy.merge(new Replica(lane, replica.group()), 1, Integer::sum));
+      }
+    }
     findings.vitals().forEach(each -> vitals.put(each.server(), each));
   }
 
@@ -103,7 +111,9 @@ final class StopCheck {
     var copies = new ArrayList<Report.Copying>();
     for (BoardEntry board : directory.boards()) {
       List<ServerId> left =
-          board.roster().servers().stream().filter(it -> check.copies(it, board)).toList();
+          board.roster().servers().stream()
+              .filter(it -> check.copies(it, board) || check.isUnknown(it, board))
+              .toList();
       if (!left.isEmpty() && board.roster().size() - left.size() < board.replicas()) {
         copies.add(new Report.Copying(board.name(), left));
       }
@@ -160,6 +170,17 @@ final class StopCheck {
 
   private boolean copies(ServerId lane, BoardEntry board) {
     return copying.contains(new Replica(lane, board.group().number()));
+  }
+
+  /** Whether a member is silent, and all others have restarted since they last heard it. */
+  private boolean isUnknown(ServerId lane, BoardEntry board) {
+    long reports = unheardBy.getOrDefault(new Replica(lane, board.group().number()), 0);
+    return reports > 0
+        && !vitals.containsKey(lane.host())
+        && reports
+            >= board.roster().servers().stream()
+                .filter(it -> vitals.containsKey(it.host()))
+                .count();
   }
 
   /**

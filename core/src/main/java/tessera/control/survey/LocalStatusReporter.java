@@ -127,6 +127,7 @@ public final class LocalStatusReporter {
         || isUnrecorded(board)
         || !board.tooSmall().isEmpty()
         || !board.group().holdersOfLeavers().isEmpty()
+        || !board.group().unheard().isEmpty()
         || !HistoryCopier.gapsOf(board).isEmpty();
   }
 
@@ -204,6 +205,7 @@ public final class LocalStatusReporter {
         0,
         null,
         null,
+        null,
         null);
   }
 
@@ -246,6 +248,7 @@ public final class LocalStatusReporter {
         board.doubts(),
         group.logEra(),
         group.holdersOfLeavers(),
+        group.unheard(),
         HistoryCopier.gapsOf(board),
         board.tooSmall());
   }

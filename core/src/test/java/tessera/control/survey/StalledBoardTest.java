@@ -68,6 +68,7 @@ class StalledBoardTest {
         era,
         null,
         null,
+        null,
         null);
   }
 }

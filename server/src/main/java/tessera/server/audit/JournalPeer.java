@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
@@ -19,6 +18,7 @@ import tessera.runtime.Clock;
 final class JournalPeer {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
+  private static final long UNREADABLE_NANOS = SECONDS.toNanos(10);
   private static final long UNKNOWN = -1;
 
   private final LocalJournals journals;
@@ -27,7 +27,7 @@ final class JournalPeer {
   private final Queue<byte[]> outbox = new ArrayDeque<>();
   private final Map<Long, Long> held = new HashMap<>();
   private final Set<Long> toOffer = new LinkedHashSet<>();
-  private final Set<Long> unreadable = new HashSet<>();
+  private final Map<Long, Long> unreadableSinceNanos = new HashMap<>();
   private @Nullable Map<Long, Long> lengthsWhenAsked;
   private long offeredNanos = Clock.NEVER;
 
@@ -42,9 +42,15 @@ final class JournalPeer {
     return held.getOrDefault(journal, UNKNOWN);
   }
 
-  /** Whether the peer may lack some of these first bytes of a journal, which can be read here. */
+  /** Whether the peer may lack some of these first bytes of a journal. */
   boolean isOwed(long journal, long length) {
-    return heldOf(journal) < length && !unreadable.contains(journal);
+    return heldOf(journal) < length;
+  }
+
+  /** Whether every read of the part that the peer lacks has failed for long. */
+  boolean cannotBeSent(long journal) {
+    return unreadableSinceNanos.getOrDefault(journal, Clock.NEVER)
+        < clock.nanos() - UNREADABLE_NANOS;
   }
 
   /** A peer with a new disk waits only for the records that existed at its first question. */
@@ -120,9 +126,9 @@ final class JournalPeer {
             CHUNK_BYTES,
             bytes -> {
               if (bytes.length == 0) {
-                unreadable.add(journal);
+                unreadableSinceNanos.putIfAbsent(journal, clock.nanos());
               } else {
-                unreadable.remove(journal);
+                unreadableSinceNanos.remove(journal);
               }
               send(new JournalMessage.Append(journal, from, bytes));
             });

@@ -165,7 +165,13 @@ final class JournalReplicator implements Links.Receiver, AuditCopies {
   private void onCopiesLeft(ServerId from, JournalMessage message) {
     if (message instanceof JournalMessage.Append) {
       JournalPeer peer = peerOf(from);
-      boolean isDone = isOpen && areCopied(peer.lengthsWhenAsked(lengths()), from::equals);
+      // A new disk must not wait for ever for a journal that stays unreadable. This server keeps
+      // it.
+      Map<Long, Long> awaited = new HashMap<>(isOpen ? peer.lengthsWhenAsked(lengths()) : Map.of());
+      awaited
+          .keySet()
+          .removeIf(journal -> peers.values().stream().anyMatch(it -> it.cannotBeSent(journal)));
+      boolean isDone = isOpen && areCopied(awaited, from::equals);
       peer.send(new JournalMessage.Holds(JournalMessage.COPIES_LEFT, isDone ? 0 : 1));
     } else if (message.equals(new JournalMessage.Holds(JournalMessage.COPIES_LEFT, 0))) {
       refill.onFinished(from);
@@ -180,7 +186,7 @@ final class JournalReplicator implements Links.Receiver, AuditCopies {
   @Override
   public boolean arePassedOn() {
     Map<Long, Long> lengths = lengths();
-    return isOpen
+    return store.hasReadAll()
         && !isCutOff()
         && areCopied(lengths, server -> false)
         && lengths.entrySet().stream().noneMatch(it -> isOnlyHere(it.getKey(), it.getValue()));

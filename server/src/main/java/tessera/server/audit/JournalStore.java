@@ -50,6 +50,7 @@ final class JournalStore {
   private int reservedBytes;
 
   private boolean isEmptyingReserve;
+  private boolean hasReadAll;
 
   JournalStore(JournalFiles files, Executor fileThread, Executor protocolThread, Clock clock) {
     this.files = files;
@@ -66,11 +67,17 @@ final class JournalStore {
         false,
         found -> {
           found.lengths.forEach(this::noteLength);
+          hasReadAll = found.isComplete;
           if (!found.isComplete) {
             clock.timer(() -> open(done)).setAfter(RECHECK_NANOS);
           }
           done.run();
         });
+  }
+
+  /** Returns whether {@link #journals} has all that are on the disk. */
+  boolean hasReadAll() {
+    return hasReadAll;
   }
 
   Set<Long> journals() {

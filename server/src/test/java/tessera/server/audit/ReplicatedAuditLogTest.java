@@ -559,7 +559,7 @@ final class ReplicatedAuditLogTest {
 
   @Test
   @ExpectedToFail(
-      value = "a rescue may start with its record on one disk",
+      value = "a rescue over HTTP may start with its record on one disk",
       withExceptions = BrokenPromise.class)
   void theRecordOfARescueOutlivesAnyOneDisk() {
     network.blocked = datagram -> true;
@@ -575,18 +575,58 @@ final class ReplicatedAuditLogTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the files are the only copies", withExceptions = BrokenPromise.class)
-  void recordsOutliveTheEmptyingOfTheirFilesOnEveryServer() throws IOException {
+  void recordsThatAreEmptiedOnEveryServerAreReportedAndLaterOnesAreKept() throws IOException {
     recordTwoDeletions();
     assertThat(cluster.holdersOf("north")).containsExactly("a", "b", "c");
 
     for (Server server : List.of(a, b, c)) {
       Files.write(filesOf(server).get(0), new byte[0]);
     }
+    b.delete("east", DONE);
     network.runMillis(60_000);
 
-    List<String> holders = cluster.holdersOf("north");
-    BrokenPromise.require(!holders.isEmpty(), "an action that started has a record", holders);
+    assertThat(cluster.holdersOf("north")).isEmpty();
+    assertThat(cluster.holdersOf("east")).containsExactly("a", "b", "c");
+    var pages = new ArrayList<AuditLog.Page>();
+    c.log.read(AuditLog.Cursor.START, pages::add);
+    network.runMillis(100);
+    assertThat(pages.get(0).spans()).anyMatch(span -> !span.isSound());
+  }
+
+  @Test
+  void aServerIsNotClearedWhileOnlyItHasAJournalThatItCannotRead() {
+    b.delete("north", DONE);
+    network.runMillis(2_000);
+    assertThat(a.log.copies().arePassedOn()).isTrue();
+
+    a.failReadsOf(b);
+    cluster.startEmpty("b");
+    cluster.startEmpty("c");
+    network.runMillis(60_000);
+
+    assertThat(a.log.copies().arePassedOn()).isFalse();
+  }
+
+  @Test
+  void butItIsOnceOthersHaveSuppliedThatJournal() {
+    b.delete("north", DONE);
+    network.runMillis(2_000);
+
+    a.failReadsOf(b);
+    cluster.startEmpty("b");
+    network.runMillis(5_000);
+
+    assertThat(a.log.copies().arePassedOn()).isTrue();
+  }
+
+  @Test
+  void norIsOneThatHasNotReadAJournalSinceItsStart() throws IOException {
+    Path journal = Files.createDirectory(a.folder.resolve("0123456789abcdef.audit"));
+    Server restarted = cluster.start("a", a.folder);
+    network.runMillis(5_000);
+
+    assertThat(journal).exists();
+    assertThat(restarted.log.copies().arePassedOn()).isFalse();
   }
 
   private static List<Path> filesOf(Server server) throws IOException {

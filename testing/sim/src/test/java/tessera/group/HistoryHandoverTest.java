@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.base.ServerId;
 
 /** Tests that neither a leaver nor a copy gives history up because somebody is silent. */
 final class HistoryHandoverTest extends HistoryScenario {
@@ -209,5 +210,21 @@ final class HistoryHandoverTest extends HistoryScenario {
     refillSlowly(F);
     fleet.crash(D);
     network.heal();
+  }
+
+  @Test
+  void aDeadMembersCopyIsAwaitedAlthoughAllItsPeersHaveRestarted() {
+    beginWithALongHistory();
+    refillSlowly(F);
+    fleet.crash(F);
+    for (ServerId server : List.of(D, E)) {
+      fleet.runFor(ofSeconds(5));
+      fleet.server(server).terminate(0, () -> {});
+      fleet.runUntil(() -> !fleet.server(server).isUp());
+      fleet.restart(server);
+    }
+    fleet.runFor(ofSeconds(10));
+
+    assertThat(status().copying()).containsExactly(new Report.Copying(board.name(), List.of(F)));
   }
 }
