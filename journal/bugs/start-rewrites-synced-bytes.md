@@ -12,7 +12,7 @@ A start must make sure that the device has what the page cache shows, and could 
 
 ## Fix
 
-It writes a copy, syncs it and renames it. Only a segment with a bad sector, or without room for a copy, is still written in place, with a warning.
+It writes a copy, syncs it and renames it. Only a segment with a bad sector, or without room for a copy, is left alone, with a warning.
 
 ## Test
 

@@ -68,8 +68,9 @@ Over 3,000 random seeds, whose loads are light, batches took 1.2 GB and padding 
 
 ## Limits
 
-- A device or kernel that writes in units above 4 KiB can still tear synced data.
-- On a file system without direct reads, a start [copies the newest segment](../bugs/start-rewrites-synced-bytes.md). If it cannot, it writes it again in place, and warns that it does.
+- Batches are padded to the unit that the device reports, up to 64 KiB. A larger report used to count as 4 KiB, which turned an honest device into a lying one, so the server now refuses it. `--write-unit` declares up to 256 KiB, at which the smallest segment still holds sixteen batches. A device that hides its unit looks like an honest one until the power fails, and is an assumption.
+- The audit log's files are copied between servers as bytes, so they cannot be padded. The rest of each write's first and last unit is synced to one more file first (`UnitCopy`). That doubles the syncs of an administrative action, and touches no edit.
+- On a file system without direct reads, a start [copies the newest segment](../bugs/start-rewrites-synced-bytes.md). If it cannot, it warns, and leaves the segment alone.
 - The simulator's logs with tiny segments have 32 sectors to a segment, which is 512 bytes for most. Its other logs have 4 KiB.
 - The simulator flips only bits that were written. Otherwise most flips would fall in padding and test nothing.
 

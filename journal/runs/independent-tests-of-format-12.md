@@ -49,9 +49,9 @@ These come from reading or from one run, and are not confirmed.
 - `tessera backup` gave up after 8 s on a restarting server, whatever `--wait` said.
 - After a decider's loss, a late copy of a settled move may be `aborted` although a part was applied. A move that names a displaced board may be retried for ever, and a voter with a large former roster that is off may stay in doubt.
 - A new pack can take the name of a missing one, so putting the files back overwrites it. Files that are put back are not awaited until a replica next asks, which can take 17 minutes.
-- `status` forgets a dead newcomer's copy once all its peers have restarted, so a drain may end with two whole histories. A move of a board with expired edits waits while a member that stays has no room.
+- A move of a board with expired edits waits while a member that stays has no room.
 - `server remove` through a server of `4ee577bd` may say that a live server did not answer.
-- An error of `stat` may end a running server. A failed sync of the folder may make a rewritten pack look damaged. A start whose direct reads fail may rewrite a cached segment in place.
+- An error of `stat` may end a running server. A failed sync of the folder may make a rewritten pack look damaged.
 - A deleted board's history may keep its room for an hour. A server that restarts more than hourly may expire nothing, and a loop of crashes may outgrow the history's share.
 - The page's Undo of a pending edit that collides gives a garbled message.
 - A directory that was founded on one seed still had one member 15 s after three more servers had joined.
