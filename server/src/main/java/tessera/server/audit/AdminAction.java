@@ -3,9 +3,12 @@ package tessera.server.audit;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 
@@ -14,9 +17,18 @@ import tessera.base.ServerId;
  *
  * @param target the board or server that it concerns, or an empty string
  * @param isRationed whether its records count against its subject's {@link RecordRations}
+ * @param command the id under which the command that sent it has kept a record of its own
  */
 public record AdminAction(
-    String subject, String action, String target, String details, boolean isRationed) {
+    String subject,
+    String action,
+    String target,
+    String details,
+    boolean isRationed,
+    @Nullable String command) {
+  /** The HTTP header with {@link #command}. */
+  public static final String COMMAND_HEADER = "X-Tessera-Command";
+
   private static final String BACKUP = "backup-or-restore";
   private static final int MAX_DETAILS_CHARS = 4_096;
 
@@ -36,12 +48,18 @@ public record AdminAction(
 
   /** Describes an admin's action. */
   public AdminAction(String subject, String action, String target, String details) {
-    this(subject, action, target, details, false);
+    this(subject, action, target, details, false, null);
   }
 
   /** Returns the same action by a subject that is not an admin. */
   public AdminAction rationed() {
-    return new AdminAction(subject, action, target, details, true);
+    return new AdminAction(subject, action, target, details, true, command);
+  }
+
+  /** Returns the same action with a {@link #command}, unless that is absent or is no such id. */
+  public AdminAction sentBy(@Nullable String id) {
+    boolean isId = id != null && id.matches("[0-9a-f-]{36}");
+    return new AdminAction(subject, action, target, details, isRationed, isId ? id : null);
   }
 
   Minimum minimum() {
@@ -113,6 +131,15 @@ public record AdminAction(
       action = new AdminAction(subject, "restore", enter.board(), "");
     }
     return Optional.ofNullable(action);
+  }
+
+  /**
+   * Returns whether a step of making a board can have no effect, given the answer to a read of that
+   * board's retention. A name is never used twice, so a board that has answered cannot be made.
+   */
+  public static boolean changesNothing(Request step, Answer retention) {
+    return retention instanceof Report.Retention present
+        && !(step instanceof Request.Retention wish && wish.days() != present.retainDays());
   }
 
   private static String names(List<ServerId> servers) {

@@ -1,6 +1,8 @@
 package tessera.server.audit;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -10,6 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param at the time on the server's clock, in Unix milliseconds
  * @param server the server that took the request
  * @param status {@link #REQUESTED}, or an outcome: done, exists, or the reason why it was invalid
+ * @param command see {@link AdminAction#command}
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record AuditEntry(
@@ -20,7 +23,8 @@ public record AuditEntry(
     String action,
     String target,
     String details,
-    String status) {
+    String status,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String command) {
   public static final String REQUESTED = "requested";
   public static final String DONE = "done";
 

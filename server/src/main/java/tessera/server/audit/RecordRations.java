@@ -1,6 +1,5 @@
 package tessera.server.audit;
 
-import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.time.Duration;
@@ -10,42 +9,61 @@ import tessera.runtime.Clock;
 
 /**
  * Limits the records that a subject can cause with requests that change nothing. Records are never
- * deleted, so a narrow token could otherwise fill three disks. It is a token bucket for each
- * subject, kept as the time at which the bucket will be full again.
+ * deleted, so a narrow token could otherwise fill three disks. Each subject has two token buckets:
+ * one that soon forgives a mistake, and one that bounds a mistake which goes on for months.
  */
 final class RecordRations {
-  /** A mebibyte an hour. */
-  private static final long NANOS_PER_BYTE = HOURS.toNanos(1) / (1 << 20);
-
   /** A subject may be this far ahead, which is 4 MiB, or about 10,000 requests. */
   static final Duration BURST = Duration.ofHours(4);
 
   private static final long SWEEP_NANOS = MINUTES.toNanos(1);
 
+  /** A bucket for each subject, kept as the time at which it will be full again. */
+  private final class Buckets {
+    private final long nanosPerByte;
+    private final long burstNanos;
+    private final Map<String, Long> fullAtNanos = new HashMap<>();
+    private long sweptNanos;
+
+    Buckets(Duration perMebibyte, Duration burst) {
+      this.nanosPerByte = perMebibyte.toNanos() >> 20;
+      this.burstNanos = burst.toNanos();
+    }
+
+    boolean isSpent(String subject) {
+      return fullAtNanos.getOrDefault(subject, clock.nanos()) - clock.nanos() > burstNanos;
+    }
+
+    void spend(String subject, long bytes) {
+      long nowNanos = clock.nanos();
+      if (nowNanos - sweptNanos > SWEEP_NANOS) {
+        sweptNanos = nowNanos;
+        fullAtNanos.values().removeIf(atNanos -> atNanos <= nowNanos);
+      }
+      long fromNanos = Math.max(nowNanos, fullAtNanos.getOrDefault(subject, nowNanos));
+      fullAtNanos.put(subject, fromNanos + bytes * nanosPerByte);
+    }
+  }
+
   private final Clock clock;
-  private final Map<String, Long> fullAtNanos = new HashMap<>();
-  private long sweptNanos;
+  private final Buckets hourly = new Buckets(Duration.ofHours(1), BURST);
+  private final Buckets daily = new Buckets(Duration.ofDays(1), Duration.ofDays(16));
 
   RecordRations(Clock clock) {
     this.clock = clock;
   }
 
   boolean isSpent(String subject) {
-    return fullAtNanos.getOrDefault(subject, clock.nanos()) - clock.nanos() > BURST.toNanos();
+    return hourly.isSpent(subject) || daily.isSpent(subject);
   }
 
   void spendUpToLimit(String subject, long bytes) {
-    spend(subject, Math.min(Math.max(0, bytes), BURST.toNanos() / NANOS_PER_BYTE));
+    spend(subject, Math.min(Math.max(0, bytes), hourly.burstNanos / hourly.nanosPerByte));
   }
 
   /** A negative number of bytes is a refund. */
   void spend(String subject, long bytes) {
-    long nowNanos = clock.nanos();
-    if (nowNanos - sweptNanos > SWEEP_NANOS) {
-      sweptNanos = nowNanos;
-      fullAtNanos.values().removeIf(atNanos -> atNanos <= nowNanos);
-    }
-    long fromNanos = Math.max(nowNanos, fullAtNanos.getOrDefault(subject, nowNanos));
-    fullAtNanos.put(subject, fromNanos + bytes * NANOS_PER_BYTE);
+    hourly.spend(subject, bytes);
+    daily.spend(subject, bytes);
   }
 }

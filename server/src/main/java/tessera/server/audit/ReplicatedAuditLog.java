@@ -279,7 +279,8 @@ public final class ReplicatedAuditLog implements AuditLog {
                 action.action(),
                 action.target(),
                 action.details(),
-                status)
+                status,
+                action.command())
             .toJson();
     journals.appendToOwn(JournalLines.lineOf(json));
   }

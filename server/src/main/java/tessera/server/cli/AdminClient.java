@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.server.audit.AdminAction;
 import tessera.server.backup.ApiUrls;
 import tessera.server.runtime.StartupException;
 import tools.jackson.core.JacksonException;
@@ -30,6 +32,7 @@ public final class AdminClient {
   private final String token;
   private final Instant deadline;
   private final Consumer<String> onWait;
+  private @Nullable String command;
 
   public record Response(int status, JsonNode body) {
     String message() {
@@ -43,6 +46,12 @@ public final class AdminClient {
     this.token = token;
     this.deadline = Instant.now().plus(patience);
     this.onWait = onWait;
+  }
+
+  /** Has the server's audit records name one of the {@link RescueRecords}. */
+  AdminClient recordedAs(@Nullable String id) {
+    command = id;
+    return this;
   }
 
   /** Returns a success, or throws. */
@@ -92,6 +101,9 @@ public final class AdminClient {
         (HttpURLConnection) ApiUrls.of(url, path + query).toURL().openConnection(Proxy.NO_PROXY);
     http.setRequestMethod(method);
     http.setRequestProperty("Authorization", "Bearer " + token);
+    if (command != null) {
+      http.setRequestProperty(AdminAction.COMMAND_HEADER, command);
+    }
     http.setConnectTimeout(ATTEMPT_MILLIS);
     http.setReadTimeout(ATTEMPT_MILLIS + (int) timeout.toMillis());
     if (!method.equals("GET")) {

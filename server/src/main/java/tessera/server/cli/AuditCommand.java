@@ -48,6 +48,7 @@ final class AuditCommand implements Callable<Integer> {
 
   private final Map<String, AuditEntry> requests = new ConcurrentHashMap<>();
   private final Map<String, String> outcomes = new ConcurrentHashMap<>();
+  private final Set<String> commands = ConcurrentHashMap.newKeySet();
   private final AuditCoverage coverage = new AuditCoverage();
   private final Set<String> silent = new ConcurrentSkipListSet<>();
 
@@ -68,6 +69,8 @@ final class AuditCommand implements Callable<Integer> {
       answer.get();
     }
     askers.shutdown();
+    new RescueRecords(cluster.path("id").asString(), System.getenv())
+        .all().stream().filter(entry -> !commands.contains(entry.id())).forEach(this::add);
     remote.show(report(), AuditCommand::print);
     return 0;
   }
@@ -96,6 +99,9 @@ final class AuditCommand implements Callable<Integer> {
 
   /** Simultaneous copies of one request share an id, and it is done if any of them is. */
   private void add(AuditEntry entry) {
+    if (entry.command() != null) {
+      commands.add(entry.command());
+    }
     if (entry.at() < since.toEpochMilli()
         || (subject != null && !subject.equals(entry.subject()))
         || (target != null && !target.equals(entry.target()))) {

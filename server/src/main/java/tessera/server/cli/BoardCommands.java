@@ -169,6 +169,7 @@ public final class BoardCommands {
               .formatted(board, remote.url()),
           board);
     }
+    remote.recordRescue("delete", board, "");
     remote.say(remote.send("DELETE", path, RemoteOptions.object()), board + " is deleted.");
   }
 
@@ -220,6 +221,10 @@ public final class BoardCommands {
       String path, @Nullable String board, List<String> servers, boolean yes, RemoteOptions remote)
       throws InterruptedException {
     ObjectNode body = RemoteOptions.object().put("board", board).put("confirm", yes);
+    if (yes) {
+      remote.recordRescue(
+          path.substring("/v1/".length()), board, "servers=" + String.join(",", servers));
+    }
     JsonNode answer = remote.send("POST", path, body.putPOJO("servers", servers), RESCUE_TIMEOUT);
     List<String> boards = answer.path("boards").valueStream().map(JsonNode::asString).toList();
     int unnamed = Math.max(0, boards.size() - MAX_BOARDS_NAMED);

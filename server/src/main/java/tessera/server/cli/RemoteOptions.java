@@ -48,6 +48,8 @@ final class RemoteOptions {
   @Option(names = "--json", description = "Prints the server's JSON, for scripts.")
   boolean json;
 
+  private @Nullable String rescueRecord;
+
   static ObjectNode object() {
     return JsonMapper.shared().createObjectNode();
   }
@@ -110,17 +112,35 @@ final class RemoteOptions {
   }
 
   JsonNode send(String method, String path, JsonNode body) throws InterruptedException {
-    return new AdminClient(url(), token(), PATIENCE, obstacle -> {})
-        .send(method, path, body.toString())
-        .body();
+    return send(method, path, body, Duration.ZERO);
   }
 
   /** Sends a request that the server may take that long to answer. */
   JsonNode send(String method, String path, JsonNode body, Duration timeout)
       throws InterruptedException {
     return new AdminClient(url(), token(), PATIENCE, obstacle -> {})
+        .recordedAs(rescueRecord)
         .send(method, path, body.toString(), timeout)
         .body();
+  }
+
+  /** Adds to the {@link RescueRecords}. Call it just before the request that it describes. */
+  void recordRescue(String action, @Nullable String target, String details)
+      throws InterruptedException {
+    String cluster;
+    try {
+      cluster =
+          new AdminClient(url(), token(), Duration.ZERO, obstacle -> {})
+              .send("GET", "/v1/cluster", "")
+              .body()
+              .path("id")
+              .asString();
+    } catch (StartupException e) {
+      cluster = ""; // The request itself will wait for the server, or report what is wrong.
+    }
+    rescueRecord =
+        new RescueRecords(cluster, System.getenv())
+            .add(action, target == null ? "" : target, details);
   }
 
   /** Sends a command that takes no arguments, and prints the server's message. */

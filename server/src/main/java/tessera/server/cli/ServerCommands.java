@@ -50,6 +50,7 @@ public final class ServerCommands {
       @Option(names = "--detach", description = DETACH) boolean detach,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
+    remote.recordRescue("remove", RemoteOptions.name(server), "");
     return empty(server, "remove", detach, remote);
   }
 
@@ -105,6 +106,9 @@ public final class ServerCommands {
       @Mixin RemoteOptions remote)
       throws InterruptedException {
     ObjectNode body = RemoteOptions.object().put("setAside", setsAside).put("confirm", yes);
+    if (yes) {
+      remote.recordRescue("adopt", "", "servers=" + String.join(",", servers));
+    }
     JsonNode answer =
         remote.send("POST", "/v1/adopt", body.putPOJO("servers", servers), ADOPTION_TIMEOUT);
     remote.show(answer, FenceReport::printAdoption);

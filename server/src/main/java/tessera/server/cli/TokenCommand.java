@@ -60,8 +60,11 @@ final class TokenCommand implements Runnable {
 
   /** Returns an admin's token that names the local user, so that the audit log shows who acted. */
   static String operatorToken(Secret secret, Duration ttl) {
-    String user = System.getenv().getOrDefault("SUDO_USER", System.getProperty("user.name"));
-    return adminToken(secret, "operator:" + user, ttl);
+    return adminToken(secret, operatorName(), ttl);
+  }
+
+  static String operatorName() {
+    return "operator:" + System.getenv().getOrDefault("SUDO_USER", System.getProperty("user.name"));
   }
 
   public static String adminToken(Secret secret, String subject, Duration ttl) {

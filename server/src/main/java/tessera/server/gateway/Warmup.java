@@ -36,7 +36,7 @@ final class Warmup {
     ClientRequest create = RequestJsonReader.readBody(CREATE.getBytes(UTF_8));
     create.board = "b";
     bearer.create(create);
-    new AuditEntry("", nowMillis, "", "", "", "", "", "").toJson();
+    new AuditEntry("", nowMillis, "", "", "", "", "", "", null).toJson();
     HttpResponses.of(new Reply(new Answer.Confirmed(Map.of("b", 1L)), null)).release();
   }
 }

@@ -2,7 +2,6 @@ package tessera.server.audit;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.runtime.Clock;
 import tessera.testing.BrokenPromise;
 
@@ -10,7 +9,6 @@ final class RecordRationsTest {
   private static final int RECORD_BYTES = 4_096;
 
   @Test
-  @ExpectedToFail(value = "a ration is renewed for ever", withExceptions = BrokenPromise.class)
   void aYearOfRequestsThatChangeNothingDoesNotFillASmallDisk() {
     var clock = new Clock();
     var rations = new RecordRations(clock);

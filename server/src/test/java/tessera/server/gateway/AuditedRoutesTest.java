@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
+import tessera.api.Report;
+import tessera.api.Request;
 import tessera.server.audit.AdminAction;
 import tessera.server.auth.Rights;
 import tessera.server.gateway.http.HttpRoutes;
@@ -57,6 +59,31 @@ final class AuditedRoutesTest {
 
     assertThat(server.recorded)
         .containsExactly(new AdminAction("nightly", "backup-or-restore", "", "").rationed());
+  }
+
+  @Test
+  void aNarrowTokensCreationIsRecordedOnlyIfItsBoardMayNotExist() throws Exception {
+    var maker =
+        server.as(
+            new Rights(
+                "maker",
+                false,
+                List.of(),
+                List.of(),
+                List.of("*"),
+                false,
+                false,
+                Long.MAX_VALUE / 2));
+    server.answerWith(new Report.Retention("north", 7, 1));
+    maker.send("PUT", "/v1/boards/north", "{'app':'json'}");
+
+    assertThat(server.requests).last().isInstanceOf(Request.CreateBoard.class);
+    assertThat(server.recorded).isEmpty();
+
+    server.answerWith(new Answer.Unknown("late"));
+    maker.send("PUT", "/v1/boards/south", "{'app':'json'}");
+
+    assertThat(server.recorded).extracting(AdminAction::target).containsExactly("south");
   }
 
   @Test

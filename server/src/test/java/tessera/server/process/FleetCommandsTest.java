@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.testing.Await;
@@ -63,7 +65,22 @@ class FleetCommandsTest {
       assertThat(seq).isBetween((65L << 40) + 1, (65L << 40) + (1L << 39));
       assertThat(edit("east", 5)).isEqualTo(seq + 1);
       listWhatWasDone(initOutcome);
+      loseTheOnlyJournalOfTheRescue(dir);
     }
+  }
+
+  private void loseTheOnlyJournalOfTheRescue(Path dir) throws Exception {
+    cluster.server("s1").kill();
+    try (Stream<Path> files = Files.walk(dir)) {
+      for (Path file : files.filter(it -> it.toString().endsWith(".audit")).toList()) {
+        Files.delete(file);
+      }
+    }
+    cluster.server("s1").start();
+    Await.until("s1 answers", () -> start("audit").exitCode() == 0);
+
+    assertThat(run("audit"))
+        .containsPattern("operator:\\S+ +accept-loss +- +unknown +.this machine. +servers=s2,s3");
   }
 
   private void resizeAndDrain() throws Exception {

@@ -41,6 +41,7 @@ record LaunchedProcess(Process process, Path outFile, Path errFile) implements A
         .put("TESSERA_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx512m " + javaOptions);
     // So small a heap would get one lane, whereas most real servers have several.
     builder.environment().putIfAbsent("TESSERA_LANES", "2");
+    builder.environment().put("XDG_STATE_HOME", dir.resolve("state").toString());
     return new LaunchedProcess(
         builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start(), out, err);
   }

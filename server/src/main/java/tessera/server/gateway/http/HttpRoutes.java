@@ -327,18 +327,46 @@ public final class HttpRoutes {
       bearer.requireCreateRight(board);
       ClientRequest message = message();
       Request.CreateBoard creation = bearer.create(message);
-      if (message.retainDays == ClientRequest.ABSENT) {
-        administer(bearer, creation, message, HttpResponses::of);
+      Request.Retention wish =
+          message.retainDays == ClientRequest.ABSENT
+              ? null
+              : RequestValidator.retain(message).asFirstWish();
+      if (bearer.rights().admin()) {
+        create(
+            creation, wish, (request, answer) -> submitRecorded(bearer, request, message, answer));
         return;
       }
-      Request.Retention wish = RequestValidator.retain(message).asFirstWish();
-      submitRecorded(
-          bearer,
-          creation.retaining(wish.days()),
-          message,
+      // Records are never deleted, so a narrow token that repeats itself must not add any.
+      long timeoutMillis = RequestValidator.timeoutMillis(message);
+      long lookMillis = Math.max(1, timeoutMillis / 20);
+      Consumer<Reply> onLook =
+          found ->
+              create(
+                  creation,
+                  wish,
+                  (request, answer) -> {
+                    if (AdminAction.changesNothing(request, found.answer())) {
+                      charged(
+                          charge -> bridge.submit(request, timeoutMillis, charge, answer), answer);
+                    } else {
+                      submitRecorded(bearer, request, message, answer);
+                    }
+                  });
+      charged(
+          charge ->
+              bridge.submit(
+                  new Request.Retention(creation.board(), 0), lookMillis, charge, onLook));
+    }
+
+    private void create(
+        Request.CreateBoard creation,
+        Request.@Nullable Retention wish,
+        BiConsumer<Request, Consumer<Reply>> submit) {
+      submit.accept(
+          wish == null ? creation : creation.retaining(wish.days()),
           made -> {
-            if (made.answer() instanceof Answer.Created) {
-              administer(bearer, wish, message, set -> HttpResponses.of(afterWish(made, set)));
+            if (wish != null && made.answer() instanceof Answer.Created) {
+              submit.accept(wish, set -> respond(HttpResponses.of(afterWish(made, set))));
             } else {
               respond(HttpResponses.of(made));
             }
@@ -738,9 +766,10 @@ public final class HttpRoutes {
     private void submitRecorded(
         RequestValidator bearer, Request request, ClientRequest message, Consumer<Reply> answer) {
       long timeoutMillis = RequestValidator.timeoutMillis(message);
+      String command = call.head().headers().get(AdminAction.COMMAND_HEADER);
       Optional<AdminAction> action =
           AdminAction.of(bearer.rights().subject(), request)
-              .map(it -> bearer.rights().admin() ? it : it.rationed());
+              .map(it -> bearer.rights().admin() ? it.sentBy(command) : it.rationed());
       charged(
           charge -> {
             if (action.isPresent()) {
