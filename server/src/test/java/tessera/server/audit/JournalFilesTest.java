@@ -10,15 +10,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.io.FileSync;
 import tessera.server.audit.AuditLog.Cursor;
-import tessera.testing.BrokenPromise;
 
 final class JournalFilesTest {
   private static final byte[] ENTRY = "{}".getBytes(UTF_8);
