@@ -138,6 +138,13 @@ public sealed interface Answer
 
     private static final String JUMPED = "seq jumped from ";
 
+    /** The answer to a {@link Request.EraCheck} that fails. */
+    public static final Invalid OTHER_ERA =
+        new Invalid(
+            Reason.GONE,
+            "that seq is from an era which the board has left through a loss or a restore;"
+                + " read the board instead");
+
     /** The TypeScript client reads the number in this message, to find the earlier edits. */
     public static Invalid inGap(long keptSeq) {
       return new Invalid(
@@ -152,7 +159,7 @@ public sealed interface Answer
 
     /** Whether this replica has discarded history that another may still keep. */
     public boolean isGoneHere() {
-      return reason == Reason.GONE && !message.startsWith(JUMPED);
+      return reason == Reason.GONE && !message.startsWith(JUMPED) && !equals(OTHER_ERA);
     }
   }
 

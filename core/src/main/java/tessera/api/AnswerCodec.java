@@ -34,7 +34,9 @@ public final class AnswerCodec {
     /** Only format 12 has it, in answer to a request that this build never makes. */
     REDO_POINT,
     EXPIRED_HISTORY,
-    CONFIRMED_AS
+    CONFIRMED_AS,
+    FOUND_IN_ERA,
+    CUT_IN_ERAS
   }
 
   private AnswerCodec() {}
@@ -61,6 +63,8 @@ public final class AnswerCodec {
       out.choice(Kind.UNKNOWN).string(unknown.message());
     } else if (answer instanceof Answer.Invalid invalid) {
       out.choice(Kind.INVALID).choice(invalid.reason()).string(invalid.message());
+    } else if (answer instanceof Answer.Found found && found.snapshot().namesEra()) {
+      EventCodec.writeSnapshotInEra(found.snapshot(), out.choice(Kind.FOUND_IN_ERA));
     } else if (answer instanceof Answer.Found found) {
       EventCodec.writeSnapshot(found.snapshot(), out.choice(Kind.FOUND));
     } else if (answer instanceof Answer.Reached reached) {
@@ -72,6 +76,9 @@ public final class AnswerCodec {
       out.number(lacking.lastOrdinal()).flag(lacking.isGone());
     } else if (answer instanceof Answer.Created created) {
       out.choice(Kind.CREATED).flag(created.fresh());
+    } else if (answer instanceof Answer.Cut cut
+        && cut.boards().stream().anyMatch(Event.Snapshot::namesEra)) {
+      out.choice(Kind.CUT_IN_ERAS).list(cut.boards(), EventCodec::writeSnapshotInEra);
     } else if (answer instanceof Answer.Cut cut) {
       out.choice(Kind.CUT).list(cut.boards(), EventCodec::writeSnapshot);
     } else if (answer instanceof Report report) {
@@ -100,11 +107,13 @@ public final class AnswerCodec {
 
   /**
    * Encodes an answer for {@code tessera backup}, which may be of an earlier release. It leaves out
-   * the edits' times, which a backup does not hold.
+   * the edits' times and a state's era, which such a command cannot read.
    */
   public static void writeForBackup(Answer answer, Encoder out) {
     if (answer instanceof Answer.Edits edits) {
       out.choice(Kind.UNTIMED_EDITS).list(edits.events(), EventCodec::writeUntimedEdit);
+    } else if (answer instanceof Answer.Found found) {
+      EventCodec.writeSnapshot(found.snapshot(), out.choice(Kind.FOUND));
     } else if (answer instanceof Answer.Batch batch) {
       out.choice(Kind.BATCH).list(batch.answers(), AnswerCodec::writeForBackup);
     } else {
@@ -140,6 +149,8 @@ public final class AnswerCodec {
       case UNKNOWN -> new Answer.Unknown(in.string());
       case INVALID -> new Answer.Invalid(in.choice(Answer.Invalid.Reason.values()), in.string());
       case FOUND -> new Answer.Found(EventCodec.readSnapshot(in));
+      case FOUND_IN_ERA -> new Answer.Found(EventCodec.readSnapshotInEra(in));
+      case CUT_IN_ERAS -> new Answer.Cut(in.list(EventCodec::readSnapshotInEra));
       case REACHED -> new Answer.Reached(in.number());
       case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
       case UNTIMED_EDITS -> new Answer.Edits(in.list(EventCodec::readUntimedEdit));

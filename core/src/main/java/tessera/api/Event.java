@@ -43,15 +43,26 @@ public sealed interface Event {
       long view,
       byte[] stateJson,
       List<Held> pending,
+      EraId era,
       @Nullable String sha256)
       implements Event {
     public Snapshot(
         String board, long seq, StateHash hash, long view, byte[] stateJson, List<Held> pending) {
-      this(board, seq, hash, view, stateJson, pending, null);
+      this(board, seq, hash, view, stateJson, pending, EraId.FIRST, null);
     }
 
     public Snapshot withSha256() {
-      return new Snapshot(board, seq, hash, view, stateJson, pending, StateDigest.of(stateJson));
+      String digest = StateDigest.of(stateJson);
+      return new Snapshot(board, seq, hash, view, stateJson, pending, era, digest);
+    }
+
+    public Snapshot inEra(EraId other) {
+      return new Snapshot(board, seq, hash, view, stateJson, pending, other, sha256);
+    }
+
+    /** Whether it needs an encoding with an era, which only format 13 and later ones have. */
+    boolean namesEra() {
+      return !era.equals(EraId.FIRST);
     }
   }
 

@@ -21,13 +21,16 @@ public final class EventCodec {
     LIVE,
     PENDING,
     ENDED,
-    EDIT
+    EDIT,
+    SNAPSHOT_IN_ERA
   }
 
   private EventCodec() {}
 
   public static void write(Event event, Encoder out) {
-    if (event instanceof Event.Snapshot snapshot) {
+    if (event instanceof Event.Snapshot snapshot && snapshot.namesEra()) {
+      writeSnapshotInEra(snapshot, out.choice(Kind.SNAPSHOT_IN_ERA));
+    } else if (event instanceof Event.Snapshot snapshot) {
       writeSnapshot(snapshot, out.choice(Kind.SNAPSHOT));
     } else if (event instanceof Event.Edit edit) {
       writeEdit(edit, out.choice(Kind.EDIT));
@@ -51,6 +54,7 @@ public final class EventCodec {
   public static Event read(Decoder in) {
     return switch (in.choice(Kind.values())) {
       case SNAPSHOT -> readSnapshot(in);
+      case SNAPSHOT_IN_ERA -> readSnapshotInEra(in);
       case UNTIMED_EDIT -> readUntimedEdit(in);
       case EDIT -> readEdit(in);
       case VIEW -> new Event.View(in.string(), in.number(), in.number(), in.list(ServerId::read));
@@ -76,6 +80,15 @@ public final class EventCodec {
         in.number(),
         in.bytes(),
         in.list(EventCodec::readHeld));
+  }
+
+  static void writeSnapshotInEra(Event.Snapshot snapshot, Encoder out) {
+    writeSnapshot(snapshot, out);
+    snapshot.era().write(out);
+  }
+
+  static Event.Snapshot readSnapshotInEra(Decoder in) {
+    return readSnapshot(in).inEra(EraId.read(in));
   }
 
   static void writeUntimedEdit(Event.Edit edit, Encoder out) {

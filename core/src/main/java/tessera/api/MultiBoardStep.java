@@ -45,7 +45,7 @@ public sealed interface MultiBoardStep extends Request {
     int kind = in.int31();
     String board = in.string();
     return switch (kind) {
-      case 0, 9 ->
+      case 0, 9, 21 ->
           new Ask(
               board,
               EditId.read(in),
@@ -53,8 +53,9 @@ public sealed interface MultiBoardStep extends Request {
               in.list(Decoder::string),
               in.number(),
               in.bytes(),
-              kind == 9 ? Eras.read(in) : null,
-              kind == 9 ? in.fixed64() : Fingerprint.NONE);
+              kind != 0 ? Eras.read(in) : null,
+              kind != 0 ? in.fixed64() : Fingerprint.NONE,
+              kind == 21 ? EraMark.read(in) : null);
       case 1 -> new Fence(board, EditId.read(in));
       case 2 -> new Commit(board, in.number(), in.number());
       case 3 -> new Release(board, in.number());
@@ -102,6 +103,7 @@ public sealed interface MultiBoardStep extends Request {
    * @param deciderView the decider's view when it asked
    * @param eras has the decider's. It is null only in a log of disk format 10 or earlier
    * @param fingerprint that of the whole edit
+   * @param seen as in {@link Request.Part}. The voter checks it, and does not log it
    */
   record Ask(
       String board,
@@ -111,8 +113,21 @@ public sealed interface MultiBoardStep extends Request {
       long deciderView,
       byte[] opsJson,
       @Nullable Eras eras,
-      long fingerprint)
+      long fingerprint,
+      @Nullable EraMark seen)
       implements MultiBoardStep {
+    public Ask(
+        String board,
+        EditId id,
+        long atMillis,
+        List<String> boards,
+        long deciderView,
+        byte[] opsJson,
+        @Nullable Eras eras,
+        long fingerprint) {
+      this(board, id, atMillis, boards, deciderView, opsJson, eras, fingerprint, null);
+    }
+
     public Ask(
         String board,
         EditId id,
@@ -123,9 +138,15 @@ public sealed interface MultiBoardStep extends Request {
       this(board, id, atMillis, boards, deciderView, opsJson, null, Fingerprint.NONE);
     }
 
+    public Ask asLogged() {
+      return seen == null
+          ? this
+          : new Ask(board, id, atMillis, boards, deciderView, opsJson, eras, fingerprint);
+    }
+
     @Override
     public void write(Encoder out) {
-      id.write(out.number(eras == null ? 0 : 9).string(board));
+      id.write(out.number(eras == null ? 0 : seen == null ? 9 : 21).string(board));
       out.number(atMillis)
           .list(boards, (name, to) -> to.string(name))
           .number(deciderView)
@@ -133,6 +154,9 @@ public sealed interface MultiBoardStep extends Request {
       if (eras != null) {
         eras.write(out);
         out.fixed64(fingerprint);
+        if (seen != null) {
+          seen.write(out);
+        }
       }
     }
   }

@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 
 /** A request to the service. The gateway has already validated and authorized it. */
@@ -11,6 +12,7 @@ public sealed interface Request
         Request.ReadCut,
         Request.Barrier,
         Request.History,
+        Request.EraCheck,
         Request.HistoryCopy,
         Request.Retention,
         Request.CreateBoard,
@@ -25,10 +27,23 @@ public sealed interface Request
    * One board's share of an edit.
    *
    * @param fingerprint it is computed once, by the thread that reads the client's request
+   * @param seen what the client had seen of the board when it chose the versions that it names
    */
-  record Part(String board, byte[] opsJson, long fingerprint) {
+  record Part(String board, byte[] opsJson, long fingerprint, @Nullable EraMark seen) {
+    public Part(String board, byte[] opsJson, long fingerprint) {
+      this(board, opsJson, fingerprint, null);
+    }
+
     public Part(String board, byte[] opsJson) {
       this(board, opsJson, Fingerprint.ofPart(board, opsJson));
+    }
+
+    public Part seenAt(@Nullable EraMark mark) {
+      return new Part(board, opsJson, fingerprint, mark);
+    }
+
+    public @Nullable EraId era() {
+      return seen == null ? null : seen.era();
     }
   }
 
@@ -77,6 +92,24 @@ public sealed interface Request
       return new Edit(subject, client, n, atMillis, settled, parts, follows, names, isStampedHere);
     }
 
+    public Edit withParts(List<Part> other) {
+      return new Edit(
+          subject, client, n, atMillis, settled, other, follows, retries, isStampedHere);
+    }
+
+    public boolean namesEras() {
+      for (int i = 0; i < parts.size(); i++) {
+        if (parts.get(i).seen() != null) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    public Edit withoutEras() {
+      return withParts(parts.stream().map(part -> part.seenAt(null)).toList());
+    }
+
     /** Returns the {@link Fingerprint} of all parts, in whatever order they are. */
     public long fingerprint() {
       long sum = 0;
@@ -98,8 +131,20 @@ public sealed interface Request
   /**
    * A read. It is linearizable, unless {@code atLeast} is given: then any replica that has reached
    * that {@code seq} may serve it.
+   *
+   * @param era that of {@code atLeast}. It becomes an {@link EraCheck}, and is not sent to peers
    */
-  record Read(String board, OptionalLong atLeast) implements Request {}
+  record Read(String board, OptionalLong atLeast, @Nullable EraId era) implements Request {
+    public Read(String board, OptionalLong atLeast) {
+      this(board, atLeast, null);
+    }
+  }
+
+  /**
+   * Asks whether a {@code seq} that a client has seen in this era can mean another edit now. The
+   * answer is {@link Answer.Invalid#OTHER_ERA} if it can, and otherwise {@link Answer.Reached}.
+   */
+  record EraCheck(String board, EraId era, long seq) implements Request {}
 
   /**
    * A read of several boards, in which every multi-board edit is whole or absent. Each board's copy
@@ -110,8 +155,16 @@ public sealed interface Request
   /** A linearizable read of nothing but the board's {@code seq}. */
   record Barrier(String board) implements Request {}
 
-  /** Up to {@code limit} applied edits, from {@code after + 1} on. */
-  record History(String board, long after, int limit) implements Request {}
+  /**
+   * Up to {@code limit} applied edits, from {@code after + 1} on.
+   *
+   * @param era that of {@code after}, as in a {@link Read}
+   */
+  record History(String board, long after, int limit, @Nullable EraId era) implements Request {
+    public History(String board, long after, int limit) {
+      this(board, after, limit, null);
+    }
+  }
 
   /**
    * A page that one replica asks of another, which serves it even while it is leaving. An empty

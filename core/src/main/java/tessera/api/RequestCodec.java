@@ -2,6 +2,7 @@ package tessera.api;
 
 import static tessera.base.Invariants.invariant;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import tessera.base.Decoder;
@@ -29,13 +30,19 @@ public final class RequestCodec {
     FOLLOWING_EDIT,
     CREATE_RETAINING,
     RETRYING_EDIT,
-    REDO
+    REDO,
+    EDIT_IN_ERAS,
+    ERA_CHECK
   }
 
   private RequestCodec() {}
 
   public static void write(Request request, Encoder out) {
     if (request instanceof Request.Edit edit) {
+      boolean namesEras = edit.namesEras();
+      if (namesEras) {
+        out.choice(Kind.EDIT_IN_ERAS);
+      }
       if (!edit.retries().isEmpty()) {
         out.choice(Kind.RETRYING_EDIT).number(edit.follows()).list(edit.retries(), EditId::write);
       } else if (edit.follows() == 0) {
@@ -46,6 +53,12 @@ public final class RequestCodec {
       out.string(edit.subject()).string(edit.client());
       out.number(edit.n()).number(edit.atMillis()).number(edit.settled());
       out.list(edit.parts(), RequestCodec::writePart);
+      for (int i = 0; namesEras && i < edit.parts().size(); i++) {
+        EraMark.writeOptional(edit.parts().get(i).seen(), out);
+      }
+    } else if (request instanceof Request.EraCheck check) {
+      check.era().write(out.choice(Kind.ERA_CHECK).string(check.board()));
+      out.number(check.seq());
     } else if (request instanceof Request.Read read) {
       writeSeq(read.atLeast(), out.choice(Kind.READ).string(read.board()));
     } else if (request instanceof Request.Barrier barrier) {
@@ -95,6 +108,8 @@ public final class RequestCodec {
       case EDIT -> readEdit(0, List.of(), in);
       case FOLLOWING_EDIT -> readEdit(in.number(), List.of(), in);
       case RETRYING_EDIT -> readEdit(in.number(), in.list(EditId::read), in);
+      case EDIT_IN_ERAS -> readEditInEras(in);
+      case ERA_CHECK -> new Request.EraCheck(in.string(), EraId.read(in), in.number());
       case READ -> new Request.Read(in.string(), readSeq(in));
       case BARRIER -> new Request.Barrier(in.string());
       case HISTORY -> readHistory(in);
@@ -135,6 +150,18 @@ public final class RequestCodec {
         follows,
         retries,
         /* isStampedHere= */ false);
+  }
+
+  private static Request.Edit readEditInEras(Decoder in) {
+    Kind kind = in.choice(Kind.values());
+    if (kind == Kind.EDIT_IN_ERAS || !(read(kind, in) instanceof Request.Edit edit)) {
+      throw new MalformedException("only an edit has eras");
+    }
+    var parts = new ArrayList<Request.Part>(edit.parts().size());
+    for (int i = 0; i < edit.parts().size(); i++) {
+      parts.add(edit.parts().get(i).seenAt(EraMark.readOptional(in)));
+    }
+    return edit.withParts(parts);
   }
 
   private static void writePart(Request.Part part, Encoder out) {

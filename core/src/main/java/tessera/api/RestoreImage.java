@@ -9,18 +9,31 @@ import tessera.base.Encoder;
  *
  * @param state in the form that {@link tessera.app.App#restore} takes
  * @param judged blocks a resend of any edit that the state may already contain
+ * @param era it comes last, where earlier releases ignore it
  */
-public record RestoreImage(long seq, StateHash hash, byte[] state, DedupWatermarks judged) {
+public record RestoreImage(
+    long seq, StateHash hash, byte[] state, DedupWatermarks judged, EraId era) {
+  public RestoreImage(long seq, StateHash hash, byte[] state, DedupWatermarks judged) {
+    this(seq, hash, state, judged, EraId.FIRST);
+  }
+
   public static RestoreImage fromBytes(byte[] bytes) {
     var in = new Decoder(bytes);
     return new RestoreImage(
-        in.number(), EventCodec.readHash(in), in.bytes(), DedupWatermarks.read(in));
+        in.number(),
+        EventCodec.readHash(in),
+        in.bytes(),
+        DedupWatermarks.read(in),
+        in.remaining() > 0 ? EraId.read(in) : EraId.FIRST);
   }
 
   public byte[] toBytes() {
     var out = new Encoder(state.length + 256).number(seq);
     EventCodec.writeHash(hash, out);
     judged.write(out.bytes(state));
+    if (!era.equals(EraId.FIRST)) {
+      era.write(out);
+    }
     return out.toBytes();
   }
 }

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
+import tessera.api.EraId;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.RestoreImage;
@@ -61,6 +62,10 @@ public final class Restore {
   private final Set<String> entered = new TreeSet<>();
   private final Set<String> unretained = new TreeSet<>();
   private List<ServerId> servers = List.of();
+
+  /** Each restore fills a new cluster, so this random number tells its eras from all others. */
+  private long clusterId;
+
   private boolean isUnfinished;
   private int shrunk;
   private int unpinned;
@@ -144,6 +149,7 @@ public final class Restore {
    */
   private void inspect(Answer.Listing listing) {
     servers = listing.servers();
+    clusterId = listing.cluster();
     isUnfinished = listing.isRestoring() || listing.boards().isEmpty();
     listing.boards().forEach(board -> entered.add(board.spec().name()));
     List<String> begun =
@@ -242,7 +248,9 @@ public final class Restore {
 
   private void load(BackupManifest.Entry board, Runnable next) {
     RestoreImage cut = archive.imageOf(board);
-    var image = new RestoreImage(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged());
+    EraId era = cut.era().then(firstSeq.orElse(cut.seq() + 1), clusterId);
+    var image =
+        new RestoreImage(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged(), era);
     String name = board.spec().name();
     send(name, image.toBytes(), 0, () -> sendHistory(name, next));
   }

@@ -170,7 +170,7 @@ final class BoardInitializer {
     history.startAt(seq);
   }
 
-  Answer onImport(BackupRequest.Import step) {
+  Answer onImport(BackupRequest.Import step, int format) {
     Answer settled = RestoreUpload.settled(upload, !holder.isEmpty(), step);
     if (settled != null) {
       return settled;
@@ -185,7 +185,8 @@ final class BoardInitializer {
       past.load(load, history.jumps(), history::addRestored);
       return new Answer.Reached(past.size());
     }
-    holder.replace(requireNonNull(upload).open(resources.apps(), publisher, participant::onTurn));
+    holder.replace(
+        requireNonNull(upload).open(format, resources.apps(), publisher, participant::onTurn));
     if (holder.isEmpty()) {
       return new Answer.Invalid(
           Answer.Invalid.Reason.MALFORMED,

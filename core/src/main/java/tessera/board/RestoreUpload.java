@@ -13,6 +13,7 @@ import tessera.app.State;
 import tessera.base.ByteSource;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.board.history.EditHistory;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
@@ -99,7 +100,8 @@ public final class RestoreUpload {
         after = Math.max(load.heapBytes(), (long) image.size() + load.piece().length);
       }
     } else if (step instanceof BackupRequest.Open && announcedBytes == 0) {
-      BoardStateMachine trial = build(apps, BoardContent.Observer.NONE, unused -> {});
+      BoardStateMachine trial =
+          build(Formats.FIRST_VERSIONED, apps, BoardContent.Observer.NONE, unused -> {});
       after = trial == null ? 0 : BoardAccount.bytesOf(trial.content().state(), trial.dedupTable());
     }
     return Math.max(0, after - heapBytes());
@@ -119,17 +121,19 @@ public final class RestoreUpload {
 
   /**
    * Creates the board, or returns null if the image is invalid. The image is discarded either way.
+   *
+   * @param format that of the message that opens the board
    */
   @Nullable BoardStateMachine open(
-      AppRegistry apps, BoardContent.Observer observer, Consumer<PreparedEdit> onTurn) {
-    BoardStateMachine machine = build(apps, observer, onTurn);
+      int format, AppRegistry apps, BoardContent.Observer observer, Consumer<PreparedEdit> onTurn) {
+    BoardStateMachine machine = build(format, apps, observer, onTurn);
     image = new UploadedImage();
     announcedBytes = 0;
     return machine;
   }
 
   private @Nullable BoardStateMachine build(
-      AppRegistry apps, BoardContent.Observer observer, Consumer<PreparedEdit> onTurn) {
+      int format, AppRegistry apps, BoardContent.Observer observer, Consumer<PreparedEdit> onTurn) {
     App named = apps.named(app);
     try {
       RestoreImage whole = RestoreImage.fromBytes(image.open().readAll());
@@ -138,7 +142,12 @@ public final class RestoreUpload {
         return null;
       }
       var content = new BoardContent(board, named, state, whole.seq(), observer);
-      return new BoardStateMachine(content, DedupTable.after(whole.judged()), onTurn);
+      var machine = new BoardStateMachine(content, DedupTable.after(whole.judged()), onTurn);
+      if (format >= Formats.ERA_IDS) {
+        // A restore that was run again has sent the image's end with a later seq than its start.
+        machine.beginIn(whole.era().begunBy(whole.seq() + 1));
+      }
+      return machine;
     } catch (RuntimeException unfit) {
       // The message is in every replica's log, so an exception here would crash them all.
       return null;

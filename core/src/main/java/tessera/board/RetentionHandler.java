@@ -45,7 +45,8 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
 
   private Report report() {
     long oldestSeq = board.editHistory().oldestSeq();
-    return new Report.Retention(board.name(), board.machine().retainDays(), oldestSeq);
+    String era = board.machine().eraId().toString();
+    return new Report.Retention(board.name(), board.machine().retainDays(), oldestSeq, era);
   }
 
   @Override

@@ -162,7 +162,7 @@ public final class Salvage {
     if (message instanceof BoardMessage.Create create) {
       onCreate(create);
     } else if (message instanceof BoardMessage.Imported imported) {
-      onImport(imported.request());
+      onImport(imported.request(), BoardMessage.formatOf(bytes));
     } else if (machine != null) {
       machine.adopt(BoardMessage.formatOf(bytes));
       if (message instanceof BoardMessage.Skip skip) {
@@ -191,7 +191,7 @@ public final class Salvage {
     }
   }
 
-  private void onImport(BackupRequest.Import step) {
+  private void onImport(BackupRequest.Import step, int format) {
     if (RestoreUpload.settled(upload, machine != null, step) != null) {
       return;
     }
@@ -200,7 +200,7 @@ public final class Salvage {
     } else if (step instanceof BackupRequest.LoadHistory load) {
       requireNonNull(upload).history().load(load, jumps, unused -> {});
     } else {
-      BoardStateMachine opened = requireNonNull(upload).open(apps, observer, unused -> {});
+      BoardStateMachine opened = requireNonNull(upload).open(format, apps, observer, unused -> {});
       if (opened != null) {
         upload.history().continueAt(opened.content().seq(), jumps);
       }

@@ -269,6 +269,10 @@ final class ClusterInspector {
     return mirror.directory().cluster();
   }
 
+  boolean isRestored() {
+    return mirror.directory().isRestored();
+  }
+
   boolean hasFormat(int format) {
     return mirror.directory().format() >= format;
   }

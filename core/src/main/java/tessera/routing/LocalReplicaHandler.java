@@ -129,6 +129,8 @@ final class LocalReplicaHandler {
       board.read(read, given -> answer.accept(unlessFenced(board, read, given)));
     } else if (request instanceof Request.History history) {
       board.history(history, answer);
+    } else if (request instanceof Request.EraCheck check) {
+      board.checkEra(check, answer);
     } else if (request instanceof Request.Retention retention) {
       board.retention(retention, answer);
     } else if (request instanceof Request.Barrier) {
@@ -201,6 +203,8 @@ final class LocalReplicaHandler {
       return read.board().equals(name);
     } else if (request instanceof Request.History history) {
       return history.board().equals(name);
+    } else if (request instanceof Request.EraCheck check) {
+      return check.board().equals(name);
     } else if (request instanceof Request.Retention retention) {
       return retention.board().equals(name);
     } else if (request instanceof Request.Barrier barrier) {
@@ -218,6 +222,8 @@ final class LocalReplicaHandler {
           given ->
               answer.accept(
                   given instanceof Answer.Found found ? renamed(found.snapshot(), name) : given));
+    } else if (request instanceof Request.EraCheck check) {
+      board.checkEra(check, answer);
     } else if (request instanceof BackupRequest.Export export) {
       serveDisplaced(board, name, export.asRead(), read -> answer.accept(export.answerFrom(read)));
     } else {
@@ -228,7 +234,8 @@ final class LocalReplicaHandler {
   private static Answer renamed(Event.Snapshot shown, String name) {
     return new Answer.Found(
         new Event.Snapshot(
-            name, shown.seq(), shown.hash(), shown.view(), shown.stateJson(), shown.pending()));
+                name, shown.seq(), shown.hash(), shown.view(), shown.stateJson(), shown.pending())
+            .inEra(shown.era()));
   }
 
   private void barrier(Board board, Consumer<Answer> answer) {

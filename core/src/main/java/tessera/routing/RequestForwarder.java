@@ -185,7 +185,10 @@ final class RequestForwarder {
 
     /** A frozen replica is on no roster, but may have the only copy of confirmed edits. */
     private boolean isForFrozenReplica() {
-      if (!(request instanceof Request.Read read) || read.atLeast().isEmpty()) {
+      boolean mayBeStale =
+          request instanceof Request.EraCheck
+              || (request instanceof Request.Read read && read.atLeast().isPresent());
+      if (!mayBeStale) {
         return false;
       }
       Group group = localGroup();

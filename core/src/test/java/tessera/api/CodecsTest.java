@@ -30,6 +30,7 @@ class CodecsTest {
   private static final Eras ERAS = new Eras(Map.of("north", 1L, "south", Eras.tagOf(65, 77)));
   private static final EditId ID = new EditId("ines", "9f2c", 12);
   private static final List<Event.Held> HELD = List.of(new Event.Held(ID, JSON));
+  private static final EraId ERA = EraId.FIRST.then(5, -1);
   private static final Event.Snapshot SNAPSHOT =
       new Event.Snapshot("north", 7, HASH, 3, JSON, HELD);
   private static final ServerId S1 = new ServerId("s1");
@@ -102,6 +103,16 @@ class CodecsTest {
                 List.of(new Request.Part("north", JSON))),
             new Request.Edit(
                 "ines", "9f2c", 13, 1, 10, List.of(new Request.Part("north", JSON)), 12, false),
+            new Request.Edit(
+                "ines",
+                "9f2c",
+                14,
+                1,
+                10,
+                List.of(
+                    new Request.Part("north", JSON),
+                    new Request.Part("south", JSON).seenAt(new EraMark(ERA, 9)))),
+            new Request.EraCheck("north", ERA, 9),
             new Request.Read("north", OptionalLong.of(0)),
             new Request.Read("north", OptionalLong.empty()),
             new Request.Barrier("north"),
@@ -213,6 +224,8 @@ class CodecsTest {
             new Answer.Unknown("lost"),
             new Answer.Invalid(Answer.Invalid.Reason.GONE, "too old"),
             new Answer.Found(SNAPSHOT),
+            new Answer.Found(SNAPSHOT.inEra(ERA)),
+            new Answer.Cut(List.of(SNAPSHOT, SNAPSHOT.inEra(ERA))),
             new Answer.Reached(9),
             new Answer.Edits(List.of(EDIT)),
             new Answer.Lacking(40, true),

@@ -209,7 +209,7 @@ final class AcceptedLossTest {
   void aBoardThatStartsAboveZeroHasItsWholeHistoryAndNoLoss() {
     north = new ScriptedReplica();
     north.installView();
-    north.board.create("north", "tally", "0".getBytes(UTF_8), 64 * ERA + 5);
+    north.board.create("north", "tally", "0".getBytes(UTF_8), 64 * ERA + 5, 0);
     north.deliverAll();
     assertThat(north.board.hasAppliedEdits()).isFalse();
     List<String> knewAnotherBoard = north.watch(OptionalLong.of(7));

@@ -126,7 +126,13 @@ public sealed interface BoardMessage {
   private static BoardMessage read(int head, Decoder in) {
     return switch (Kind.in(head)) {
       case CARRIER -> throw new MalformedException("a carrier within a carrier");
-      case CREATE -> new Create(in.string(), in.string(), in.bytes(), in.number());
+      case CREATE ->
+          new Create(
+              in.string(),
+              in.string(),
+              in.bytes(),
+              in.number(),
+              Kind.formatIn(head) >= Formats.ERA_IDS ? in.fixed64() : 0);
       case SEAL -> new Seal();
       case FORGET -> new Forget(Timestamps.read(in));
       case REBASE -> new Rebase();
@@ -145,15 +151,21 @@ public sealed interface BoardMessage {
    * Creates the board. Only the first such message to be delivered has any effect.
    *
    * @param firstSeq the {@code seq} of its first state
+   * @param cluster the cluster's id, which tells this board from another of its name. It is 0
+   *     before format 13
    */
-  record Create(String name, String app, byte[] initJson, long firstSeq) implements BoardMessage {
+  record Create(String name, String app, byte[] initJson, long firstSeq, long cluster)
+      implements BoardMessage {
     public Create(String name, String app, byte[] initJson) {
-      this(name, app, initJson, 0);
+      this(name, app, initJson, 0, 0);
     }
 
     @Override
     public void write(Encoder out, int format) {
       Kind.CREATE.begin(out, format).string(name).string(app).bytes(initJson).number(firstSeq);
+      if (format >= Formats.ERA_IDS) {
+        out.fixed64(cluster);
+      }
     }
   }
 

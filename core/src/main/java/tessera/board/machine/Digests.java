@@ -3,6 +3,7 @@ package tessera.board.machine;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import tessera.api.EditId;
+import tessera.api.EraId;
 import tessera.api.Eras;
 
 /**
@@ -33,6 +34,15 @@ final class Digests {
     long sum = 0;
     for (var tag : eras.tags().entrySet()) {
       sum += stream().putString(tag.getKey()).putLong(tag.getValue()).getAsLong();
+    }
+    return sum;
+  }
+
+  /** It is 0 for a first era, as before format 13. */
+  static long of(EraId era) {
+    long sum = 0;
+    for (int i = 0; i < era.starts().size(); i++) {
+      sum += of(era.starts().get(i).seq(), era.starts().get(i).random(), 0);
     }
     return sum;
   }

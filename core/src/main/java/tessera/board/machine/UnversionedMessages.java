@@ -17,7 +17,7 @@ final class UnversionedMessages {
     return switch (kind) {
       case CREATE ->
           new BoardMessage.Create(
-              in.string(), in.string(), in.bytes(), in.remaining() > 0 ? in.number() : 0);
+              in.string(), in.string(), in.bytes(), in.remaining() > 0 ? in.number() : 0, 0);
       case SEAL -> new BoardMessage.Seal();
       case FORGET -> new BoardMessage.Forget(Timestamps.read(in));
       case REBASE -> new BoardMessage.Rebase();

@@ -234,7 +234,12 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
           change(founding, new DirectoryChange.MarkFounded(board.name(), founding.group));
         } else if (!mirror.directory().awaitsId()) {
           byte[] initJson = plan.initJson().getBytes(UTF_8);
-          replica.create(board.name(), board.settings().app(), initJson, firstSeqOf(replica));
+          replica.create(
+              board.name(),
+              board.settings().app(),
+              initJson,
+              firstSeqOf(replica),
+              mirror.directory().cluster());
           redirectIfDue(board, replica, founding);
         }
       }

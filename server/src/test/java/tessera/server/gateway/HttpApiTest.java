@@ -218,7 +218,7 @@ final class HttpApiTest {
     server.answerWith(new Answer.Found(FakeServer.snapshot("{\"a\":1}")));
     String board =
         "'board':'north','seq':7,'hash':'00000000000000010000000000000002','view':3,"
-            + "'state':{'a':1},'pending':[]";
+            + "'era':'0','state':{'a':1},'pending':[]";
 
     assertResponse(
         planner.get("/v1/boards/north?atLeast=5&timeoutMs=200000"),

@@ -86,7 +86,7 @@ final class WebSocketApiTest {
 
     for (String event :
         List.of(
-            "{'type':'snapshot'," + at + "'seq':7,'state':{},'pending':[]}",
+            "{'type':'snapshot','era':'0'," + at + "'seq':7,'state':{},'pending':[]}",
             "{'type':'edit',"
                 + at
                 + "'seq':8,'time':1800000000000,"

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
@@ -33,7 +32,6 @@ import tessera.api.RestoreImage;
 import tessera.base.ServerId;
 import tessera.sim.check.Call;
 import tessera.sim.check.Observer;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -215,25 +213,6 @@ class RestoreTest {
 
     assertRestored(KEEP_SEQS);
     fleet.runUntil(() -> fleet.servers().stream().allMatch(it -> it.isReady()));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a restore takes its first seq from the clock alone",
-      withExceptions = Violation.class)
-  void aSecondRestoreUnderClocksThatAreBehindUsesNoSeqAgain() {
-    long firstMillis = fleet.server(A).wallMillis();
-    restore(seqOfNow());
-    var first = (Answer.Confirmed) ask(newEdit(1));
-    fleet = found(3);
-    fleet.runFor(Duration.ofMinutes(1));
-    long errorMillis = firstMillis - fleet.server(A).wallMillis();
-    fleet.servers().forEach(server -> server.setClock(errorMillis));
-
-    restore(seqOfNow());
-
-    var second = (Answer.Confirmed) ask(newEdit(2));
-    Violation.require(!second.seqs().equals(first.seqs()), "a seq means one edit", "%s", second);
   }
 
   /** A command that is killed as it sends its last request. */

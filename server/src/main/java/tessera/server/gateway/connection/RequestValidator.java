@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.EraId;
 import tessera.api.Presence;
 import tessera.api.Request;
 import tessera.api.StallDetector;
@@ -119,10 +120,31 @@ public record RequestValidator(Rights rights) {
         message.n,
         atMillis,
         Math.max(0, message.settled),
-        parts,
+        partsInEras(message),
         Math.max(0, message.follows),
         message.retries.isEmpty() ? List.of() : retries(message, client),
         message.at == ABSENT);
+  }
+
+  private static List<Request.Part> partsInEras(ClientRequest message) {
+    List<Request.Part> parts = message.parts;
+    if (message.era != null) {
+      require(parts.size() == 1, "for several boards, \"era\" must be an object of their eras");
+      return List.of(parts.get(0).seenAt(message.era));
+    } else if (message.eras.isEmpty()) {
+      return parts;
+    }
+    var marked = parts.stream().map(part -> part.seenAt(message.eras.get(part.board()))).toList();
+    require(
+        marked.stream().filter(part -> part.seen() != null).count() == message.eras.size(),
+        "\"era\" may name only the edit's boards");
+    return marked;
+  }
+
+  /** Returns the era of a request's {@code atLeast} or {@code after}. */
+  public static @Nullable EraId eraOf(ClientRequest message) {
+    require(message.eras.isEmpty(), ClientRequest.ERA_ADVICE);
+    return message.era == null ? null : message.era.era();
   }
 
   private List<EditId> retries(ClientRequest message, String client) {
@@ -146,7 +168,7 @@ public record RequestValidator(Rights rights) {
   }
 
   public Request.Read read(ClientRequest message) {
-    return new Request.Read(readable(message.board), optional(message.atLeast));
+    return new Request.Read(readable(message.board), optional(message.atLeast), eraOf(message));
   }
 
   /** {@code POST /v1/reads}. */
@@ -164,7 +186,10 @@ public record RequestValidator(Rights rights) {
     require(message.limit != 0, "\"limit\" must be 1 or more");
     long limit = message.limit == ABSENT ? DEFAULT_HISTORY_EVENTS : message.limit;
     return new Request.History(
-        board, Math.max(0, message.after), (int) Math.min(limit, MAX_HISTORY_EVENTS));
+        board,
+        Math.max(0, message.after),
+        (int) Math.min(limit, MAX_HISTORY_EVENTS),
+        eraOf(message));
   }
 
   public Request.Retention retention(ClientRequest message) {

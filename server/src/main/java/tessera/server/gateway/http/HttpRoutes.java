@@ -29,11 +29,13 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
+import tessera.api.EraMark;
 import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.StallDetector;
+import tessera.base.MalformedException;
 import tessera.base.MetricValues;
 import tessera.base.ServerId;
 import tessera.server.audit.AdminAction;
@@ -715,8 +717,18 @@ public final class HttpRoutes {
         parsed.atLeast = count("atLeast");
         parsed.after = count("after");
         parsed.limit = count("limit");
+        parsed.era = query.containsKey("era") ? era() : parsed.era;
       }
       return parsed;
+    }
+
+    private EraMark era() {
+      List<String> values = query.getOrDefault("era", List.of());
+      try {
+        return EraMark.parse(values.size() == 1 ? values.get(0) : "");
+      } catch (MalformedException e) {
+        throw RequestDeniedException.malformed(ClientRequest.ERA_ADVICE);
+      }
     }
 
     private long count(String name) {

@@ -1,7 +1,9 @@
 package tessera.server.gateway.json;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tessera.api.EraMark;
 import tessera.api.Request;
 
 /**
@@ -14,6 +16,8 @@ public final class ClientRequest {
 
   /** Marks a numeric field that was omitted. No valid value is negative. */
   public static final long ABSENT = -1;
+
+  public static final String ERA_ADVICE = "\"era\" must be one that a read of the board has shown";
 
   /** A name under which an edit was tried before. */
   public record Try(String client, long n) {}
@@ -38,6 +42,13 @@ public final class ClientRequest {
 
   public @Nullable String board;
   public List<String> boards = List.of();
+
+  /** That of {@link #atLeast} or {@link #after}, or of an edit's only board. */
+  public @Nullable EraMark era;
+
+  /** Those of an edit's boards, if {@code era} is an object. */
+  public Map<String, EraMark> eras = Map.of();
+
   public long atLeast = ABSENT;
   public long after = ABSENT;
   public long limit = ABSENT;

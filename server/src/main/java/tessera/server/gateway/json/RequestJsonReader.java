@@ -1,10 +1,14 @@
 package tessera.server.gateway.json;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.api.EraMark;
 import tessera.api.Request;
+import tessera.base.MalformedException;
 
 /**
  * Reads clients' JSON into {@link ClientRequest}s in one pass and without a tree. An application's
@@ -109,6 +113,13 @@ public final class RequestJsonReader {
       case "board" -> message.board = string(name);
       case "atLeast" -> message.atLeast = count(name);
       case "after" -> message.after = count(name);
+      case "era" -> {
+        if (json.peek() == '{') {
+          message.eras = eras();
+        } else {
+          message.era = era();
+        }
+      }
       case "limit" -> message.limit = count(name);
       case "data" -> message.dataJson = raw();
       case "local" -> message.local = flag(name);
@@ -151,6 +162,28 @@ public final class RequestJsonReader {
       }
     }
     return parts.size() == 1 ? List.of(parts.get(0)) : parts;
+  }
+
+  private Map<String, EraMark> eras() {
+    Map<String, EraMark> eras = new HashMap<>();
+    for (boolean more = json.enter(); more; more = json.hasMore('}')) {
+      String board = json.name();
+      EraMark mark = era();
+      if (mark != null && json.offset() - messageStart <= ClientRequest.MAX_BYTES) {
+        eras.put(board, mark);
+      }
+    }
+    return eras;
+  }
+
+  private @Nullable EraMark era() {
+    String text = string("era");
+    try {
+      return text == null ? null : EraMark.parse(text);
+    } catch (MalformedException e) {
+      flaw(ClientRequest.ERA_ADVICE);
+      return null;
+    }
   }
 
   private List<ClientRequest.Try> tries(String name) {

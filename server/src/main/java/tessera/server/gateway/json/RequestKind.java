@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public enum RequestKind {
   PLAIN("", ""),
-  EDIT("client n at settled follows retries boards", ""),
-  READ("", "atLeast sha256"),
+  EDIT("client n at settled follows retries era boards", ""),
+  READ("", "atLeast era sha256"),
   CUT("boards sha256", "sha256"),
-  HISTORY("", "after limit"),
+  HISTORY("", "after era limit"),
   CREATE("app replicas affinity servers init retainDays", ""),
   RETAIN("retainDays", ""),
   RESIZE("replicas", ""),
@@ -36,7 +36,7 @@ public enum RequestKind {
   SOCKET_EDIT("type ref " + String.join(" ", EDIT.fields), ""),
   SOCKET_READ("type ref board " + String.join(" ", READ.parameters), ""),
   SOCKET_HISTORY("type ref board " + String.join(" ", HISTORY.parameters), ""),
-  SOCKET_WATCH("type ref board after local", ""),
+  SOCKET_WATCH("type ref board after era local", ""),
   SOCKET_PRESENCE("type ref board client data", ""),
   SOCKET_BOARD("type ref board", "");
 

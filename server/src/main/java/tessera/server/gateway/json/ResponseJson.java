@@ -184,6 +184,7 @@ public final class ResponseJson {
   private static void board(JsonWriter json, Event.Snapshot snapshot) {
     json.field("board", snapshot.board()).field("seq", snapshot.seq());
     json.field("hash", snapshot.hash()).field("view", snapshot.view());
+    json.field("era", snapshot.era().toString());
     if (snapshot.sha256() != null) {
       json.field("sha256", snapshot.sha256());
     }

@@ -8,7 +8,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.EraId;
 import tessera.api.Reply;
 import tessera.api.Service;
 import tessera.server.gateway.connection.ConnectionMemoryBudget;
@@ -47,7 +49,7 @@ public final class ConnectionWatches {
     return byBoard.keySet();
   }
 
-  void watch(String ref, String board, OptionalLong after, boolean local) {
+  void watch(String ref, String board, OptionalLong after, @Nullable EraId era, boolean local) {
     cancel(board);
     if (byBoard.size() >= MAX_WATCHES) {
       sender.answer(
@@ -64,7 +66,7 @@ public final class ConnectionWatches {
     byBoard.put(board, subscription);
     bridge.call(
         subscription.lane,
-        service -> subscription.start(service, after),
+        service -> subscription.start(service, after, era),
         refusal -> {
           subscription.release();
           ServiceBridge.unlessAnswered(subscription.pendingCall, subscription::refuse)
@@ -107,7 +109,7 @@ public final class ConnectionWatches {
       this.reader = source.feed.firstReader(sender);
     }
 
-    void start(Service service, OptionalLong after) {
+    void start(Service service, OptionalLong after, @Nullable EraId era) {
       if (!pendingCall.take()) {
         release();
         return;
@@ -115,7 +117,7 @@ public final class ConnectionWatches {
       if (!sender.hasRoomForBoard()) {
         answer(sender.backlogged());
       } else {
-        source.start(service, board, after, this::answer);
+        source.start(service, board, after, era, this::answer);
       }
     }
 

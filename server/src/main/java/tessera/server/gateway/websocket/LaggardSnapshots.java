@@ -143,12 +143,13 @@ final class LaggardSnapshots {
     private List<Event> eventsLastFirst(Place place, Event.Snapshot read) {
       var snapshot =
           new Event.Snapshot(
-              read.board(),
-              read.seq(),
-              read.hash(),
-              place.view(),
-              read.stateJson(),
-              read.pending());
+                  read.board(),
+                  read.seq(),
+                  read.hash(),
+                  place.view(),
+                  read.stateJson(),
+                  read.pending())
+              .inEra(read.era());
       return feed.holds().isEmpty() && read.pending().isEmpty()
           ? List.of(snapshot)
           : List.of(new Event.Pending(read.board(), feed.holds()), snapshot);

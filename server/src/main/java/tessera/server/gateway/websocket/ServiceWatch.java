@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EraId;
 import tessera.api.Event;
 import tessera.api.Reply;
+import tessera.api.Request;
 import tessera.api.Service;
 import tessera.server.gateway.connection.ConnectionMemoryBudget;
 import tessera.server.gateway.connection.LaneOutbox;
@@ -23,6 +26,8 @@ final class ServiceWatch implements Consumer<Event> {
 
   /** While the room for unread events is tight, a window must fit a connection's allowance. */
   private static final int TIGHT_WINDOW_BYTES = 16 << 10;
+
+  private static final long ERA_CHECK_MILLIS = 2_000;
 
   final BoardFeed feed;
   private final ServiceLane lane;
@@ -55,9 +60,33 @@ final class ServiceWatch implements Consumer<Event> {
   }
 
   /** Runs on the lane, as {@code answer} will. */
-  void start(Service service, String board, OptionalLong after, Consumer<Reply> answer) {
+  void start(
+      Service service,
+      String board,
+      OptionalLong after,
+      @Nullable EraId era,
+      Consumer<Reply> answer) {
     outbox = feed.feeds.bridge.outbox();
     unanswered = answer;
+    if (era == null || after.isEmpty()) {
+      begin(service, board, after);
+      return;
+    }
+    service.submit(
+        new Request.EraCheck(board, era, after.getAsLong()),
+        ERA_CHECK_MILLIS,
+        checked -> {
+          if (checked.answer() instanceof Answer.Reached) {
+            begin(service, board, after);
+          } else if (checked.answer().equals(Answer.Invalid.OTHER_ERA)) {
+            begin(service, board, OptionalLong.empty());
+          } else {
+            onAnswer(checked);
+          }
+        });
+  }
+
+  private void begin(Service service, String board, OptionalLong after) {
     watch = service.watch(board, after, isLocal, this::onAnswer, this);
   }
 

@@ -176,6 +176,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
               ref,
               bearer(nowMillis).readable(message.board),
               RequestValidator.optional(message.after),
+              RequestValidator.eraOf(message),
               message.local);
       case "unwatch" -> {
         bearer(nowMillis);

@@ -12,10 +12,12 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.EraMark;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Tag;
 import tessera.sim.world.Connection;
+import tessera.sim.world.ObservedReplica;
 
 /**
  * A simulated client. Like the client libraries, it retries a request through any server until it
@@ -35,6 +37,7 @@ public final class SimulatedClient {
   private int maxAttempts = Integer.MAX_VALUE;
   private long ageMillis;
   private boolean settles;
+  private boolean namesEras;
   private boolean unstamped;
   private long lastN;
 
@@ -83,6 +86,12 @@ public final class SimulatedClient {
     return this;
   }
 
+  /** Says with each edit in which era it has seen the boards, as the client libraries do. */
+  public SimulatedClient namingEras() {
+    namesEras = true;
+    return this;
+  }
+
   /** Tells servers which edits it will not send again. */
   public SimulatedClient settling() {
     settles = true;
@@ -112,12 +121,21 @@ public final class SimulatedClient {
     var tag = new Tag(fleet.world().newId());
     List<Request.Part> tagged =
         Arrays.stream(parts)
-            .map(part -> new Request.Part(part.board().name(), Ops.tagged(tag, part.ops())))
+            .map(
+                part ->
+                    new Request.Part(part.board().name(), Ops.tagged(tag, part.ops()))
+                        .seenAt(seenOf(part.board())))
             .toList();
     long atMillis = fleet.server(server).wallMillis() - ageMillis;
     var edit = new Request.Edit("planner", name, n, atMillis, settled, tagged);
     fleet.world().tell(observer -> observer.onEditMade(edit));
     return send(edit, server);
+  }
+
+  private @Nullable EraMark seenOf(SimulatedBoard board) {
+    return namesEras
+        ? board.replicas().stream().findFirst().map(ObservedReplica::eraMark).orElse(null)
+        : null;
   }
 
   public Submission read(SimulatedBoard board) {

@@ -54,7 +54,7 @@ final class Workload {
     this.knowledge = new ClientKnowledge(random);
     this.moves = new Moves(fleet, random, knowledge, this);
     fleet.planner(planner(0)).settling();
-    fleet.planner(planner(1)).settling();
+    fleet.planner(planner(1)).settling().namingEras();
     fleet.planner(planner(2)).backdating(Duration.ofSeconds(random.oneIn(2) ? 299 : 0));
     fleet.planner(planner(3)).unstamped();
   }

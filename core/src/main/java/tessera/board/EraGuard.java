@@ -1,0 +1,55 @@
+package tessera.board;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.EraId;
+import tessera.api.EraMark;
+import tessera.board.machine.AppRegistry;
+
+/** Keeps a number that a client has seen in another era from matching one of this board's. */
+record EraGuard(Board board, AppRegistry apps) {
+  /**
+   * Rejects operations that name a version from beyond the past that the client shares with the
+   * board, or returns null. The group need not order this outcome: the shared past never grows, so
+   * every attempt gets the same one.
+   */
+  @Nullable Answer objectionTo(@Nullable EraMark seen, byte[] opsJson) {
+    EraId era = board.machine().eraId();
+    if (seen == null || !seen.straysFrom(era)) {
+      return null;
+    }
+    long version = apps.latestVersionNamedIn(board.app(), opsJson);
+    return version <= seen.era().sharedThrough(era)
+        ? null
+        : new Answer.Rejected(
+            board.name(),
+            board.seq(),
+            "changed",
+            "version " + version + " is from before a loss or a restore; read the board again");
+  }
+
+  /**
+   * Says whether a client can go on from this place. Only a current replica says that it cannot.
+   */
+  void check(EraMark seen, Consumer<Answer> answer) {
+    if (isElsewhere(seen)) {
+      board.whenCurrent(answer, current -> current.accept(answerTo(seen)));
+    } else {
+      answer.accept(answerTo(seen));
+    }
+  }
+
+  private Answer answerTo(EraMark seen) {
+    return isElsewhere(seen) ? Answer.Invalid.OTHER_ERA : new Answer.Reached(board.seq());
+  }
+
+  /**
+   * A side that was declared lost may still work. It is merely behind a client that has seen its
+   * successor, and must not take that client back.
+   */
+  private boolean isElsewhere(EraMark seen) {
+    EraId era = board.machine().eraId();
+    return seen.straysFrom(era) && !(era.leadsTo(seen.era()) && board.seq() < seen.seq());
+  }
+}
