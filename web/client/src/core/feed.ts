@@ -1,8 +1,9 @@
 import type { Applied } from "./api.ts";
 import { sleep } from "./environment.ts";
 import type { Fleet } from "./fleet.ts";
-import type { Link } from "./link.ts";
+import type { Link, Position } from "./link.ts";
 import type { Retries } from "./retry.ts";
+import { isEarlierEra } from "./seen.ts";
 import {
   type Answer,
   type Denial,
@@ -24,7 +25,7 @@ const MAX_HISTORY_PAGES = 16;
 
 export interface FeedOwner {
   /** The `seq` to resume the watch after, or else the minimum `seq` of the snapshot to load. */
-  position(): { readonly after: number } | { readonly atLeast: number };
+  position(): Position | { readonly atLeast: number; readonly era?: string | undefined };
   onEvent(event: Event): void;
   /** The feed's link, or whether it is stalled, has changed. */
   onChange(): void;
@@ -71,7 +72,7 @@ export class Feed {
       if ("after" in position && briefWatches < MAX_BRIEF_WATCHES) {
         reloads = 0;
         const began = environment.now();
-        why = await this.#watch(position.after, () => {
+        why = await this.#watch(position, () => {
           retries.onAnswer(true);
           retries = this.#fleet.retries();
           lostAt = Number.NaN;
@@ -84,7 +85,8 @@ export class Feed {
         }
       } else {
         // Unlike a watch, a read gets more time at each attempt.
-        why = await this.#load("after" in position ? position.after : position.atLeast, retries);
+        const atLeast = "after" in position ? position.after : position.atLeast;
+        why = await this.#load(atLeast, position.era, retries);
         if (why === undefined) briefWatches = 0;
         // If even a snapshot fails its hash check, an immediate retry would only flood the server.
         if (why === undefined && "atLeast" in this.#owner.position()) {
@@ -117,18 +119,24 @@ export class Feed {
   /**
    * Reads the board, since a watch's own snapshot could be older than what the user has seen.
    */
-  async #load(atLeast: number, retries: Retries): Promise<Denial | undefined> {
+  async #load(
+    atLeast: number,
+    era: string | undefined,
+    retries: Retries,
+  ): Promise<Denial | undefined> {
     const mayBeOld = this.#hasMetMajority || this.stalled !== undefined;
-    const answer = await (mayBeOld ? this.#read(retries, atLeast) : this.#readCurrent(retries));
+    const answer = await (mayBeOld
+      ? this.#read(retries, atLeast, era)
+      : this.#readCurrent(retries));
     if (answer.status !== "ok") return answer;
     if (!mayBeOld) this.#hasMetMajority = true;
     this.#onRead(answer);
     return undefined;
   }
 
-  #read(retries: Retries, atLeast?: number): Promise<Answer<Ok<Snapshot>>> {
+  #read(retries: Retries, atLeast?: number, era?: string): Promise<Answer<Ok<Snapshot>>> {
     const board = this.#board;
-    return this.#fleet.ask<Ok<Snapshot>>(board, { type: "read", board, atLeast }, retries);
+    return this.#fleet.ask<Ok<Snapshot>>(board, { type: "read", board, atLeast, era }, retries);
   }
 
   /**
@@ -161,12 +169,12 @@ export class Feed {
   /** A load and a probe may overtake each other, and the copy must not go back. */
   #onRead(snapshot: Snapshot): void {
     const position = this.#owner.position();
-    if (this.#closed || ("after" in position && snapshot.seq < position.after)) return;
+    if (this.#closed || ("after" in position && isBehind(snapshot, position))) return;
     this.#owner.onEvent({ ...snapshot, type: "snapshot", board: this.#board });
   }
 
   /** Resolves when the watch has ended, with the reason unless it was interrupted. */
-  #watch(after: number, onAccepted: () => void): Promise<Denial | undefined> {
+  #watch(from: Position, onAccepted: () => void): Promise<Denial | undefined> {
     const board = this.#board;
     const link = this.#fleet.linkFor(board);
     return new Promise((resolve) => {
@@ -179,7 +187,7 @@ export class Feed {
         resolve(why && this.#fleet.finalIfUnauthorized(link, why));
       };
       this.#interrupt = end;
-      link.watch(board, after, { onEvent: this.#onEvent, onLost: end }, (answer) => {
+      link.watch(board, from, { onEvent: this.#onEvent, onLost: end }, (answer) => {
         if (answer.status !== "ok") return end(answer);
         this.link = link;
         onAccepted();
@@ -236,4 +244,9 @@ export class Feed {
     }
     this.#probing = false;
   }
+}
+
+/** An era that does not lead to the copy's has numbers of its own, which may be lower. */
+function isBehind({ seq, era }: Snapshot, copy: Position): boolean {
+  return seq < copy.after && (!era || !copy.era || era === copy.era || isEarlierEra(era, copy.era));
 }

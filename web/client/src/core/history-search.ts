@@ -40,7 +40,8 @@ export async function searchHistory(
     if (head.seq < start) return ended("unknown", why);
     let found: Applied<unknown> | undefined;
     // `seq` jumps at an accepted loss, and the edit may be among those that were lost or dropped.
-    let hasJumped = false;
+    // In another era it may even lie before the start.
+    let hasJumped = head.era !== undefined && head.era !== (edit.eras[board]?.id ?? head.era);
     let searched = start;
     for (let after = start; !found && !isOvertaken && after < head.seq; ) {
       const request = { type: "history", board, after } as const;

@@ -26,6 +26,12 @@ export interface LinkOwner {
 }
 
 /** A watch that the link's server has accepted. */
+/** The last edit that a watcher has, and its era. */
+export interface Position {
+  readonly after: number;
+  readonly era?: string | undefined;
+}
+
 export interface Watcher {
   onEvent(event: Event): void;
   onLost(why: Denial): void;
@@ -115,8 +121,8 @@ export class Link {
   }
 
   /** Starts a watch. Events are delivered from the answer on, even those in the answer's frame. */
-  watch(board: string, after: number | undefined, watcher: Watcher, onAnswer: Call["settle"]) {
-    this.#call({ type: "watch", board, after }, (answer) => {
+  watch(board: string, from: Position, watcher: Watcher, onAnswer: Call["settle"]) {
+    this.#call({ type: "watch", board, after: from.after, era: from.era }, (answer) => {
       if (answer.status === "ok") this.#watchers.set(board, watcher);
       onAnswer(answer);
     });

@@ -88,10 +88,12 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.signal.invalidate();
   }
 
-  position(): { after: number } | { atLeast: number } {
-    const { seq, expected, isSetAside } = this.replica;
+  position(): ReturnType<FeedOwner["position"]> {
+    const { seq, era, expected, isSetAside } = this.replica;
     const isSound = seq >= 0 && expected === undefined && !isSetAside;
-    return isSound ? { after: seq } : { atLeast: this.#outbox.seen(this.#id) };
+    return isSound
+      ? { after: seq, era }
+      : { atLeast: this.#outbox.seen(this.#id), era: this.#outbox.eraOf(this.#id) };
   }
 
   onEvent(event: Event): void {
@@ -168,14 +170,16 @@ export class LiveBoard<State, Op> implements FeedOwner {
 
   #onSnapshot(snapshot: Snapshot): void {
     // A restore numbers the views anew. At the same `seq`, a lower view is only a lagging server's.
-    const isRenumbered = snapshot.view < this.#view && snapshot.seq > this.replica.seq;
+    const isRenumbered =
+      snapshot.view < this.#view &&
+      (snapshot.seq > this.replica.seq || this.replica.isOtherEra(snapshot));
     try {
       this.replica.onSnapshot(snapshot);
     } catch (error) {
       this.onFailed({ reason: "wrong_model", message: `${this.#id}: ${error}` });
       return;
     }
-    this.#outbox.see(this.#id, snapshot.seq);
+    this.#outbox.see(this.#id, snapshot.seq, snapshot.era);
     if (snapshot.view > this.#view || isRenumbered)
       [this.#view, this.#members] = [snapshot.view, []];
     this.#held = snapshot.pending as readonly Held<Op>[];

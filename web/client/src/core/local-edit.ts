@@ -2,6 +2,7 @@ import type { Edit, Outcome, Part } from "./api.ts";
 import type { Inverse } from "./model.ts";
 import { type Changes, changesOf } from "./positions.ts";
 import { Standing } from "./replacements.ts";
+import type { EraMark } from "./seen.ts";
 import { type Name, type Screen, type StoredEdit, UNKNOWN_CLUSTER } from "./store.ts";
 import type { Answer, Verdict } from "./wire.ts";
 
@@ -64,6 +65,8 @@ export class LocalEdit implements Edit {
   cluster: string | undefined;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */
   undoes: number | undefined;
+  /** See `StoredEdit.eras`. */
+  readonly eras: Record<string, EraMark>;
   /** See `StoredEdit.needs`. */
   readonly needs: Set<number>;
   /** See `StoredEdit.unseen`. */
@@ -107,6 +110,7 @@ export class LocalEdit implements Edit {
     // An edit without a maker is from a release that recorded no cluster.
     this.cluster = cluster ?? (name || stored.maker === undefined ? UNKNOWN_CLUSTER : undefined);
     this.undoes = undoes;
+    this.eras = Object.assign(Object.create(null), stored.eras);
     this.needs = new Set(needs);
     this.unseen = new Set(stored.unseen);
     this.screens = new Map(Object.entries(stored.screens ?? {}));
@@ -235,6 +239,7 @@ export class LocalEdit implements Edit {
       id,
       parts,
       cluster,
+      eras: Object.keys(this.eras).length > 0 ? { ...this.eras } : undefined,
       name,
       undoes,
       needs,

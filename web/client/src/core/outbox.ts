@@ -7,6 +7,7 @@ import { LocalEdit, withVersions } from "./local-edit.ts";
 import { clientId } from "./names.ts";
 import { Pipeline } from "./pipeline.ts";
 import { excludeOtherMakers, excludeStrangers } from "./premises.ts";
+import { Seen } from "./seen.ts";
 import { Signal } from "./signal.ts";
 import {
   MAX_EARLIER_NAMES,
@@ -79,7 +80,7 @@ export class Outbox implements Names {
   readonly #unsettled = new Map<string, Map<string, number>>();
   readonly #versions = new Versions();
   readonly #denied = new DeniedEdits();
-  readonly #seen = new Map<string, number>();
+  readonly #seen = new Seen();
   /** How many of the open edits are replaced. */
   #replaced = 0;
   /** Resolves once those have left the store, from which they would be sent after newer edits. */
@@ -160,6 +161,10 @@ export class Outbox implements Names {
     const [id, maker] = [this.nextId(), this.#random];
     const clock = { ...this.#restoredClock, [maker]: id };
     const edit = new LocalEdit({ id, parts: copied, cluster: this.#fleet.cluster, maker, clock });
+    for (const board of edit.boards) {
+      const era = undone?.eras[board] ?? this.#seen.eraOf(board);
+      if (era) edit.eras[board] = era;
+    }
     if (undone) edit.undo(undone, (board) => this.#owner.showsGuessBesides(board, undone));
     edit.isKept = edit.boards.some((board) => this.#owner.statusOf(board) !== undefined);
     const early = outcome ?? this.#objection();
@@ -238,11 +243,26 @@ export class Outbox implements Names {
 
   /** The highest `seq` of the board that this client has confirmed or shown. */
   seen(board: string): number {
-    return this.#seen.get(board) ?? 0;
+    return this.#seen.seqOf(board);
   }
 
-  see(board: string, seq: number): void {
-    if (seq >= this.seen(board)) this.#seen.set(board, seq);
+  /** The era of `seen`, if that is known. */
+  eraOf(board: string): string | undefined {
+    const era = this.#seen.eraOf(board);
+    return era?.seq === this.seen(board) ? era.id : undefined;
+  }
+
+  see(board: string, seq: number, era?: string): void {
+    this.#seen.see(board, seq, era);
+  }
+
+  /** A confirmation names no era, so after a jump a board without a live copy is asked for it. */
+  async #learnEra(board: string): Promise<void> {
+    const [seq, former] = [this.seen(board), this.#seen.eraOf(board)];
+    const request = { type: "retention", board } as const;
+    const answer = await this.#fleet.askWithRetries<{ era?: string }>(board, request);
+    if (answer.status === "ok" && this.#seen.eraOf(board) === former)
+      this.see(board, seq, answer.era);
   }
 
   hasStore(): boolean {
@@ -257,7 +277,7 @@ export class Outbox implements Names {
 
   /** Forgets a deleted board, since a new board with its name would start from `seq` 0. */
   forget(board: string): void {
-    this.#seen.delete(board);
+    this.#seen.forget(board);
   }
 
   /** Returns this client's unanswered edit that the event reports, if there is one. */
@@ -492,6 +512,8 @@ export class Outbox implements Names {
     for (const [board, seq] of Object.entries(outcome.status === "confirmed" ? outcome.seqs : {})) {
       edit.onApplied(board, seq);
       this.see(board, seq);
+      if (!this.#owner.statusOf(board) && this.#seen.claimQuestion(board))
+        void this.#learnEra(board);
     }
     const otherwise = outcome.status === "unknown" ? "unknown" : "not applied";
     for (const board of edit.boards)

@@ -17,7 +17,8 @@ export async function isVoterDown(fleet: Fleet, edit: LocalEdit): Promise<boolea
 /** Without a `seq` from before an edit, history that is gone would leave its outcome in doubt. */
 export async function learnSeq(fleet: Fleet, names: Names, board: string): Promise<void> {
   const head = await readOnce(fleet, board);
-  if (!isRetryable(head)) names.see(board, head.status === "ok" ? head.seq : 0);
+  if (head.status === "ok") names.see(board, head.seq, head.era);
+  else if (!isRetryable(head)) names.see(board, 0);
 }
 
 function readOnce(fleet: Fleet, board: string) {

@@ -16,6 +16,8 @@ import type { Snapshot } from "./wire.ts";
  */
 export class Replica<State, Op> {
   seq = -1;
+  /** The era of `seq`, unless the server is too old to name it. */
+  era: string | undefined;
   /** The server's hash, if the copy's hash differs from it. */
   expected: string | undefined;
   mismatches = 0;
@@ -55,9 +57,14 @@ export class Replica<State, Op> {
     return this.#agreed;
   }
 
+  isOtherEra({ era }: Snapshot): boolean {
+    return era !== undefined && this.era !== undefined && era !== this.era;
+  }
+
   /** Throws if the state is not of this model. */
   onSnapshot(snapshot: Snapshot): void {
-    if (this.isSetAside) this.#forgetEra();
+    if (this.isSetAside || (this.isOtherEra(snapshot) && snapshot.seq <= this.seq))
+      this.#forgetEra();
     const before = { seq: this.seq, copy: this.#agreed, edits: new Set(this.#overlay) };
     this.#agreed = this.#model.load(snapshot.state);
     this.#snapshotSeq = snapshot.seq;
@@ -65,6 +72,7 @@ export class Replica<State, Op> {
     if (!wasSound) this.#before = undefined;
     else if (this.#unsure.size === 0) this.#before = before;
     if (snapshot.seq !== this.seq) this.replacements.onGap(snapshot.seq);
+    this.era = snapshot.era;
     if (this.expected !== undefined) this.#ahead = undefined;
     for (const edit of this.#overlay) {
       const sentAfter = edit.name?.after[edit.boards.indexOf(this.#board)];

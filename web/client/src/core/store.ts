@@ -1,5 +1,6 @@
 import type { Part } from "./api.ts";
 import type { Place } from "./positions.ts";
+import type { EraMark } from "./seen.ts";
 
 /** Keeps unanswered edits for the next client, after a reload or a restart. */
 export interface Store {
@@ -56,6 +57,8 @@ export interface StoredEdit {
   readonly parts: readonly Part[];
   /** See `Home.cluster`. The edit is sent to no other. It has none until a server has told one. */
   readonly cluster?: string | undefined;
+  /** The era of each board in which the edit was made. It says what its versions mean. */
+  readonly eras?: Readonly<Record<string, EraMark>> | undefined;
   /** Present if it may have been sent. */
   readonly name?: Name | undefined;
   /** The id of the edit that this one undoes, until that edit is known to have been applied. */

@@ -5,6 +5,7 @@ import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
 import { expiryOf, isTimelyAtServer, isVoterDown, learnSeq, MAX_AHEAD_MILLIS } from "./probes.ts";
 import type { Retries } from "./retry.ts";
+import { eraField } from "./seen.ts";
 import { MAX_EARLIER_NAMES, type Name } from "./store.ts";
 import { displaced } from "./unsendable.ts";
 import {
@@ -39,7 +40,7 @@ export interface Names {
   settledFor(edit: LocalEdit, name: Name): number | undefined;
   /** Returns the edit's boards of which the client has no `seq`, and expects none from a live copy. */
   unseenBoardsOf(edit: LocalEdit): string[];
-  see(board: string, seq: number): void;
+  see(board: string, seq: number, era?: string): void;
   hasStore(): boolean;
   /** Whether the live copy of one of the edit's boards is stalled. */
   isStalled(edit: LocalEdit): boolean;
@@ -77,6 +78,7 @@ export async function attempt(
     settled,
     follows,
     retries: earlier,
+    era: eraField(edit.eras, edit.boards),
     timeoutMs: ATTEMPT_MILLIS,
     boards,
   };

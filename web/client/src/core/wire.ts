@@ -46,6 +46,7 @@ export interface Cluster {
 
 export interface Snapshot {
   readonly seq: number;
+  readonly era?: string;
   readonly hash: string;
   readonly view: number;
   readonly state: unknown;

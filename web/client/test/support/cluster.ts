@@ -66,6 +66,23 @@ export class Cluster {
     });
   }
 
+  async backUp(): Promise<void> {
+    await this.#run("backup", join(this.#dir, "backup"), `--url=${this.url("s1")}`);
+  }
+
+  /** Wipes every server, and restores the backup on them. */
+  async restore(...flags: string[]): Promise<void> {
+    const names = [...this.#addresses.keys()];
+    await Promise.all(names.map((name) => this.kill(name)));
+    await Promise.all(names.map((name) => rm(join(this.#dir, name), { recursive: true })));
+    const ready = names.map((name) => this.start(name));
+    const way = [`--url=${this.url("s1")}`, `--servers=${names.length}`];
+    await Promise.all([
+      this.#run("restore", join(this.#dir, "backup"), ...way, ...flags),
+      ...ready,
+    ]);
+  }
+
   async start(name: string): Promise<void> {
     const options = [
       `--name=${name}`,

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,9 @@ final class EditSubmission extends RetryingRequest {
   /** For each board, a seq from before the first attempt, at which a history search can start. */
   private final long[] seqsBefore;
 
+  /** For each board, the era in which the edit was made. It says what the edit's versions mean. */
+  private final @Nullable SeenEra[] eras;
+
   EditSubmission(EditQueue edits, Edit edit, List<String> orderedBoards, Consumer<Outcome> done) {
     super(edits.pool, edit.boards().get(0));
     this.edits = edits;
@@ -75,6 +79,10 @@ final class EditSubmission extends RetryingRequest {
     this.done = done;
     this.ticket = edits.nextTicket();
     this.seqsBefore = new long[edit.boards().size()];
+    this.eras = new SeenEra[seqsBefore.length];
+    for (int i = 0; i < eras.length; i++) {
+      eras[i] = edits.seen.markOf(edit.boards().get(i)).era();
+    }
   }
 
   /** The boards on which this edit is ordered among the session's edits. */
@@ -250,11 +258,25 @@ final class EditSubmission extends RetryingRequest {
         + edits.numbering.settled(boards())
         + (follows == 0 ? "" : ",\"follows\":" + follows)
         + (earlierTries.isEmpty() ? "" : retriesField())
+        + eraField()
         + ",\"timeoutMs\":"
         + ATTEMPT_MILLIS
         + ",\"boards\":{"
         + edit.members()
         + "}}";
+  }
+
+  private String eraField() {
+    if (eras.length == 1) {
+      return eras[0] == null ? "" : ",\"era\":" + eras[0].toJson();
+    }
+    var field = new StringJoiner(",", ",\"era\":{", "}").setEmptyValue("");
+    for (int i = 0; i < eras.length; i++) {
+      if (eras[i] != null) {
+        field.add('"' + boards().get(i) + "\":" + eras[i].toJson());
+      }
+    }
+    return field.toString();
   }
 
   private String retriesField() {
@@ -386,7 +408,7 @@ final class EditSubmission extends RetryingRequest {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
   private void searchHistory(ServerLink link, ServerMessage expiry) {
-    var search = new HistorySearch(edits, link.subject(), allNumbers());
+    var search = new HistorySearch(edits, link.subject(), allNumbers(), eras);
     link.refreshTime(unused -> {});
     Pipeline pipeline = orderedBoards.size() == 1 ? edits.pipelineOf(board) : null;
     if (pipeline != null) {
@@ -451,7 +473,7 @@ final class EditSubmission extends RetryingRequest {
     edits.numbering.settle(boards(), n);
     if (outcome instanceof Outcome.Confirmed confirmed) {
       for (String id : boards()) {
-        edits.seen.markOf(id).raise(confirmed.seqs().getOrDefault(id, 0L));
+        edits.queries.onConfirmed(id, confirmed.seqs().getOrDefault(id, 0L));
       }
     }
     edits.leaveQueues(this);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a board's history for the outcome of an edit that is too old to resend.
@@ -23,6 +24,7 @@ final class HistorySearch {
   private final Queries queries;
   private final String subject;
   private final List<Long> numbers;
+  private final @Nullable SeenEra[] eras;
   private final Map<String, Long> seqs = new LinkedHashMap<>();
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
@@ -36,11 +38,12 @@ final class HistorySearch {
   private long clearSeq;
   private boolean isPastOpenEdit;
 
-  HistorySearch(EditQueue edits, String subject, List<Long> numbers) {
+  HistorySearch(EditQueue edits, String subject, List<Long> numbers, @Nullable SeenEra[] eras) {
     this.edits = edits;
     this.queries = edits.queries.untilClosed();
     this.subject = subject;
     this.numbers = numbers;
+    this.eras = eras;
   }
 
   /** Looks on each board in turn, after the seq given for it. */
@@ -81,6 +84,10 @@ final class HistorySearch {
               outcome.complete(
                   new Outcome.Unknown("it expired, and " + board + " was deleted since"));
             } else {
+              // In another era the edit may lie before the start.
+              SeenEra present = edits.seen.markOf(board).era();
+              isPastGap =
+                  eras[next] != null && present != null && !present.id.equals(eras[next].id);
               search(board, seqsBefore[next], now.seq(), () -> searchNextBoard(boards, seqsBefore));
             }
           });

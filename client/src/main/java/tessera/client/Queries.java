@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tessera.client.Query.Persistence;
 
@@ -49,9 +50,33 @@ final class Queries {
   }
 
   CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
-    return seen.knows(board)
-        ? read(board, ",\"atLeast\":" + Math.max(seq, seen.markOf(board).seq()))
-        : read(board);
+    if (!seen.knows(board)) {
+      return read(board);
+    }
+    SeenSeqs.Mark mark = seen.markOf(board);
+    long atLeast = Math.max(seq, mark.seq());
+    return read(board, ",\"atLeast\":" + atLeast + eraField(mark.eraOf(atLeast)));
+  }
+
+  static String eraField(String era) {
+    return era.isEmpty() ? "" : ",\"era\":\"" + era + '"';
+  }
+
+  /** Notes a confirmed seq. A confirmation names no era, so after a jump the board is asked. */
+  void onConfirmed(String board, long seq) {
+    SeenSeqs.Mark mark = seen.markOf(board);
+    mark.raise(seq);
+    if (mark.claimQuestion() && seen.knows(board)) {
+      SeenEra former = mark.era();
+      askEra(board, era -> mark.raise(seq, mark.era() == former ? era : ""));
+    }
+  }
+
+  /** Tells the board's present era, unless its servers do not say. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Without an answer, numbers go without an era.
+  void askEra(String board, Consumer<String> told) {
+    http(board, "GET", "/v1/boards/" + board + "/retention", "")
+        .thenAccept(answer -> told.accept(answer.era));
   }
 
   /**
@@ -152,7 +177,7 @@ final class Queries {
   }
 
   private Event.Snapshot snapshot(ServerMessage message) {
-    seen.markOf(message.board).raise(message.seq);
+    seen.markOf(message.board).raise(message.seq, message.era);
     return message.toSnapshot();
   }
 }

@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import tessera.client.wire.JsonReader;
 
 /** A parsed answer or event from a server. Absent fields keep their defaults. */
 final class ServerMessage {
+  private static final Pattern ERA = Pattern.compile("[0-9a-z.-]+");
+
   String type = "";
   long ref;
   String status = "ok";
@@ -28,6 +31,7 @@ final class ServerMessage {
 
   String board = "";
   long seq;
+  String era = "";
   String hash = "";
   String sha256 = "";
   long view;
@@ -115,6 +119,7 @@ final class ServerMessage {
       case "follows" -> knowsFollows = in.verbatim().equals("true");
       case "board" -> board = in.string();
       case "seq" -> seq = in.integer();
+      case "era" -> era = eraIn(in.string());
       case "hash" -> hash = in.string();
       case "sha256" -> sha256 = in.string();
       case "view" -> view = in.integer();
@@ -134,6 +139,11 @@ final class ServerMessage {
       case "boards" -> parts = boards(in);
       default -> in.skip();
     }
+  }
+
+  /** An era is sent back without escaping. */
+  private static String eraIn(String text) {
+    return ERA.matcher(text).matches() ? text : "";
   }
 
   private static List<ServerMessage> objects(JsonReader in) {

@@ -1,5 +1,6 @@
 package tessera.client;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.Consumer;
@@ -42,6 +43,10 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   private SeenSeqs.@Nullable Mark mark;
   private long seq;
   private long view;
+
+  /** The era of {@link #seq}. It is empty if that is not known, and null until it is sought. */
+  private @Nullable String era;
+
   private String toldPending = NO_HOLDS;
   private boolean stalled;
   private boolean probing;
@@ -105,7 +110,13 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   @Override
   public void transmit(Environment.Connection connection, long ref, long serverMillis) {
-    String after = seq == FROM_SNAPSHOT ? "" : ",\"after\":" + seq;
+    if (era == null && seq > 0 && !mark().eraOf(seq).isEmpty()) {
+      era = mark().eraOf(seq);
+    }
+    String after =
+        seq == FROM_SNAPSHOT
+            ? ""
+            : ",\"after\":" + seq + Queries.eraField(requireNonNullElse(era, ""));
     connection.send(
         "{\"type\":\"watch\",\"ref\":" + ref + ",\"board\":\"" + board + '"' + after + '}');
   }
@@ -174,10 +185,17 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   @Override
   public void onEvent(ServerMessage event) {
     switch (event.type) {
-      case "edit" -> advance(event.seq, event.toApplied());
+      case "edit" -> {
+        if (era == null) {
+          seekEra(event.seq);
+        }
+        advance(event.seq, event.toApplied());
+      }
       case "snapshot" -> {
         toldPending = event.pending;
-        if (event.seq != seq) {
+        boolean isOtherEra = era != null && !era.isEmpty() && !era.equals(event.era);
+        era = event.era;
+        if (event.seq != seq || isOtherEra) {
           view = Math.min(view, event.view); // A restore numbers the views anew.
         }
         advance(event.seq, event.toSnapshot());
@@ -220,8 +238,26 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   private void advance(long next, Event event) {
     seq = next;
-    mark().raise(next);
+    mark().raise(next, event instanceof Event.Snapshot ? requireNonNullElse(era, "") : "");
     tell(event);
+  }
+
+  /** A watch that has begun without a snapshot was told no era. */
+  private void seekEra(long shownSeq) {
+    SeenEra known = mark().era();
+    if (shownSeq < SeenEra.LEAST_JUMP) {
+      era = known == null ? SeenEra.FIRST : known.id;
+      return;
+    }
+    era = "";
+    queries.askEra(
+        board,
+        told -> {
+          if ("".equals(era)) {
+            era = told;
+            mark().raise(seq, told);
+          }
+        });
   }
 
   /** The constructor cannot look it up, because it may run on any thread. */

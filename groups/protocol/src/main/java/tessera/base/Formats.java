@@ -124,8 +124,6 @@ public final class Formats {
   /** The confirmation of a retry names the earlier try that was applied. */
   public static final int APPLIED_TRIES = 13;
 
-  /** A board can skip the numbers of an era that an adoption has set aside. */
-  public static final int SKIPPED_SEQS = 12;
 
   /** Each era of a board has a random id, which clients send back. */
   public static final int ERA_IDS = 13;

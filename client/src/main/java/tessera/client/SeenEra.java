@@ -1,0 +1,28 @@
+package tessera.client;
+
+/** One era of a board, with the highest seq that a session has seen in it. */
+final class SeenEra {
+  /** The id of a board that starts at 0, until its first loss or restore. */
+  static final String FIRST = "0";
+
+  /** A loss or a restore makes seq jump by at least this much, unless it uses numbers again. */
+  static final long LEAST_JUMP = 1 << 20;
+
+  final String id;
+  long seq;
+
+  SeenEra(String id, long seq) {
+    this.id = id;
+    this.seq = seq;
+  }
+
+  /** Whether the other era led to this one, so that a lagging server may still show it. */
+  boolean follows(String other) {
+    return id.startsWith(other);
+  }
+
+  /** Returns the JSON by which an edit says where its versions come from. */
+  String toJson() {
+    return "\"" + id + '@' + seq + '"';
+  }
+}

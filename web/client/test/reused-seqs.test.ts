@@ -1,0 +1,41 @@
+/** The client runs on while `restore --keep-seqs` gives its numbers to other edits. */
+
+import { expect, onTestFinished, test } from "vitest";
+import { connect } from "../src/index.ts";
+import { berthPlan, book } from "../src/models/berth-plan/index.ts";
+import { Cluster, eventually } from "./support/cluster.ts";
+
+const ship = (id: string, start: number) => book({ id, berth: "B1", start, end: start + 1 });
+const cancel = (id: string, ifVersion: number) => ({ op: "cancel", id, ifVersion }) as const;
+
+test("no number of the former era is taken for one of the new", async () => {
+  const cluster = await Cluster.found(3);
+  onTestFinished(() => cluster.close());
+  const user = async () => {
+    const client = await connect({ servers: [cluster.url("s1")], token: cluster.adminToken });
+    onTestFinished(() => client.close());
+    return client;
+  };
+  await cluster.create("b", "berth-plan", { berths: ["B1"] });
+  const [watcher, writer] = [await user(), await user()];
+  const board = watcher.open("b", berthPlan);
+  await board.ready();
+  await board.edit(ship("shared", 0)).outcome;
+  await cluster.backUp();
+  await board.edit(ship("reused", 1)).outcome;
+  await board.edit(ship("lost", 2)).outcome;
+  const seen = writer.open("b", berthPlan);
+  await seen.ready();
+  seen.close();
+
+  await cluster.restore("--keep-seqs");
+  await eventually(() => expect(board.current()).toMatchObject({ seq: 1, readOnly: false }));
+  await board.edit(ship("reused", 5)).outcome;
+
+  expect(board.current()).toMatchObject({ seq: 2, mismatches: 0 });
+  expect(Object.keys(board.current().state.calls).sort()).toEqual(["reused", "shared"]);
+  const send = (op: unknown) => writer.edit({ board: "b", ops: [op] }).outcome;
+  expect(await send(cancel("reused", 2))).toMatchObject({ status: "rejected", reason: "changed" });
+  expect(await send(cancel("shared", 1))).toMatchObject({ status: "confirmed" });
+  expect(await board.edit(cancel("reused", 2)).outcome).toMatchObject({ status: "confirmed" });
+});
