@@ -3,6 +3,7 @@ package tessera.backup;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.api.EraId;
 import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -26,19 +27,29 @@ public record BackupOrigin(
    * @param branch as in a {@link tessera.api.Report.Provenance}, or empty if the board had a loss
    *     while it was saved
    * @param timeMillis the time by the board's servers, or 0 if its history never expires
+   * @param era what a restore goes on from, so that its clients' earlier versions stay valid
    */
-  public record Board(String branch, long timeMillis) {
+  public record Board(String branch, long timeMillis, EraId era) {
+    public Board(String branch, long timeMillis) {
+      this(branch, timeMillis, EraId.FIRST);
+    }
+
     private static Board read(Decoder in) {
-      return new Board(in.string(), in.number());
+      return new Board(in.string(), in.number(), EraId.read(in));
     }
 
     private void write(Encoder out) {
-      out.string(branch).number(timeMillis);
+      era.write(out.string(branch).number(timeMillis));
     }
   }
 
   Optional<Board> onKnownBranch(String board) {
     return Optional.ofNullable(boards.get(board)).filter(it -> !it.branch().isEmpty());
+  }
+
+  EraId eraOf(String board) {
+    Board saved = boards.get(board);
+    return saved == null ? EraId.FIRST : saved.era();
   }
 
   static BackupOrigin read(Decoder in) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.api.BackupRequest;
+import tessera.api.EraId;
 import tessera.api.Report;
 import tessera.base.Address;
 
@@ -65,7 +66,8 @@ final class OriginBackup {
       Report.Provenance found = traced.get(board.spec().name());
       if (found != null) {
         String branch = isOnBranch(board, found) ? found.branch() : "";
-        described.put(board.spec().name(), new BackupOrigin.Board(branch, found.timeMillis()));
+        EraId era = EraId.parse(found.era()).upTo(board.seq());
+        described.put(board.spec().name(), new BackupOrigin.Board(branch, found.timeMillis(), era));
       }
     }
     return described;

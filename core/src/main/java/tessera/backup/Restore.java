@@ -248,7 +248,12 @@ public final class Restore {
 
   private void load(BackupManifest.Entry board, Runnable next) {
     RestoreImage cut = archive.imageOf(board);
-    EraId era = cut.era().then(firstSeq.orElse(cut.seq() + 1), clusterId);
+    EraId era =
+        archive
+            .manifest()
+            .origin()
+            .eraOf(board.spec().name())
+            .then(firstSeq.orElse(cut.seq() + 1), clusterId);
     var image =
         new RestoreImage(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged(), era);
     String name = board.spec().name();

@@ -129,7 +129,12 @@ public final class BackupReader {
 
   private static Answer trace(Board board, SeqJumps jumps) {
     String branch = board.machine().era() + "@" + jumps.lastEnd();
-    return new Report.Provenance(jumps.lastEnd(), board.seq(), branch, board.agreedWallMillis());
+    return new Report.Provenance(
+        jumps.lastEnd(),
+        board.seq(),
+        branch,
+        board.agreedWallMillis(),
+        board.machine().eraId().toString());
   }
 
   private static Answer mark(Board board) {

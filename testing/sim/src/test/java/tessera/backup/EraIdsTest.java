@@ -92,6 +92,17 @@ class EraIdsTest {
   }
 
   @Test
+  void aBackupKeepsTheErasOfItsBoards() {
+    loseTheMajority();
+    var booking = fleet.planner("ines").submit(fleet.boards().get(0), Ops.book("late", "B1", 6, 7));
+    fleet.runUntil(booking::isConfirmed);
+
+    EraMark seen = reuseASeqOf("north", true);
+
+    confirm("north", seen, Ops.ifVersion(booking.seq(), Ops.cancel("late")));
+  }
+
+  @Test
   void aClientThatReadsAgainCanEditAgain() {
     EraMark seen = reuseASeqOf("north", false);
 
