@@ -33,7 +33,7 @@ test("no number of the former era is taken for one of the new", async () => {
   await board.edit(ship("reused", 5)).outcome;
 
   expect(board.current()).toMatchObject({ seq: 2, mismatches: 0 });
-  expect(Object.keys(board.current().state.calls).sort()).toEqual(["reused", "shared"]);
+  expect([...board.current().state.calls.keys()].sort()).toEqual(["reused", "shared"]);
   const send = (op: unknown) => writer.edit({ board: "b", ops: [op] }).outcome;
   expect(await send(cancel("reused", 2))).toMatchObject({ status: "rejected", reason: "changed" });
   expect(await send(cancel("shared", 1))).toMatchObject({ status: "confirmed" });

@@ -124,7 +124,6 @@ public final class Formats {
   /** The confirmation of a retry names the earlier try that was applied. */
   public static final int APPLIED_TRIES = 13;
 
-
   /** Each era of a board has a random id, which clients send back. */
   public static final int ERA_IDS = 13;
 
