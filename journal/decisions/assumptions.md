@@ -26,7 +26,7 @@ Most have one form. Two runs give a server the same disk and the same messages, 
 | A loss may halve a move. | [One board cannot apply its share late, nor the other take its own back](moves-across-a-loss.md#what-cannot-be-prevented). No further round closes the race with a superseded voter. | `TiedBoardsTest.aMoveWithABoardThatHasOneSideIsListedAndItsOtherShareIsKept`, `UnderWayAtTheCutTest.aVoteFromAnEraThatIsSupersededUnknownToTheDeciderLeavesAListedHalf` |
 | A lost directory is recovered once, with every absent server named. | [Forgotten servers look like servers that never existed](../bugs/one-name-means-two-boards.md#what-is-left), and [each part of a fleet looks like all that is left](../bugs/overlapping-accept-loss.md#what-is-left). | `DirectoryLossTest.aNameThatIsTakenAgainLeavesBothBoardsWholeAndApart`, `OverlappingRebuildsTest.twoRebuildsThatNoServerLinksGetTwoIdsAndAtMostOneServesOnceTheyMeet` |
 | No sole member starts on an old disk. | [Its disk is that of a group of one that has merely restarted](../bugs/old-disk-of-a-sole-member.md#what-is-left), which must go on without an operator. | `GrownGroupTest.whatSuchADiskDeliversAloneReachesNoOtherMemberAndStaysInItsCopy`, `OldSoleSeedTest.aBoardThatItMadeBesideServersThatMissedTheGrowthBecomesAKeptCopy` |
-| An empty server is pinned, or reaches its cluster. | [Empty seeds look like a first day](pinning-the-cluster.md), and a namesake like a replacement. | `WhichClusterTest.aClusterThatInitFoundedOnCutOffSeedsStopsAndTheOldOneGoesOn`, `whatTheSecondClusterConfirmedCanBeReadWhileItsServersAreCutOffAgain`, `PinnedClusterTest.withoutAPinTheNamesakeCostsThatClusterNothingAndAPinThenRefusesItsFolder` |
+| An empty server is pinned, or reaches its cluster. | [Empty seeds look like a first day](pinning-the-cluster.md), and a namesake like a replacement. | `WhichClusterTest.aClusterThatInitFoundedOnCutOffSeedsIsFencedAndTheOldOneGoesOn`, `whatTheSecondClusterConfirmedCanBeReadAfterItsServersHaveRestarted`, `PinnedClusterTest.withoutAPinTheNamesakeCostsThatClusterNothingAndAPinThenRefusesItsFolder` |
 | A program never gives two sides the same era. | Sides that cannot talk share no counter, and the library has no directory. It is the caller's contract. The library could still report such a meeting, and does not. | `EraStartTest.twoSidesThatAProgramGivesOneEraDoNotMixUntilOneIsGivenTheNext` |
 | A device does not hide its write unit. | [For any padding, a larger hidden unit exists](torn-sectors.md#limits). | `StorageLimitsTest` |
 | No other program destroys every copy. | The disks are then the same whatever the edits, the history or the records were. | `StorageLimitsTest`, `DestroyedCopiesTest`, `ReplicatedAuditLogTest` |

@@ -35,16 +35,16 @@ import tessera.runtime.Clock;
  *       joined on the word of a wrong seed while the right ones were silent.
  * </ul>
  *
- * <p>If a restored cluster has replaced this one, the server is fenced and keeps running, because
- * it may hold edits that came after the backup. Otherwise it stops. A seed whose directory is
- * related to this one by recoveries does not count as another cluster here.
+ * <p>If another cluster has replaced this one, the server is fenced and keeps running, because it
+ * may hold edits that the other lacks. A stray stops. A seed whose directory is related to this one
+ * by recoveries does not count as another cluster here.
  *
  * <p>In any other case the list of seeds is merely out of date, which must not stop a healthy
  * fleet. A seed that the operator has removed from this cluster counts in none of the cases. An
  * excerpt does not show which those are, so its server first asks a keeper.
  *
  * <p>A running cluster makes its seeds refuse {@code init}, unless they are cut off from it. If
- * they have founded a cluster that way, it is they who stop ({@link SeedReclamation}).
+ * they have founded a cluster that way, it is they who are fenced ({@link SeedReclamation}).
  */
 public final class ClusterCheck {
   /** What the check needs of the fence. */
@@ -52,8 +52,10 @@ public final class ClusterCheck {
     /** Whether only recoveries of the directory may have given the seed another id. */
     boolean mayBeKin(Occupant seed);
 
+    boolean isFenced();
+
     /**
-     * Fences this server because of a seed of a restored cluster.
+     * Fences this server because of a server of a cluster that has replaced or reclaimed its own.
      *
      * @param isProven false if that follows only from the silence of this cluster's directory
      */
@@ -140,9 +142,7 @@ public final class ClusterCheck {
   }
 
   private void poll() {
-    if (reclamation.stopsThisServer()) {
-      return;
-    }
+    reclamation.poll();
     Directory copy = mirror.directory();
     boolean hasJoined = registration.hasJoined();
     timer.setAfter(hasJoined ? POLL_NANOS : STARTING_POLL_NANOS);
@@ -186,7 +186,9 @@ public final class ClusterCheck {
     } else if (telling.stream().allMatch(it -> current.evidenceOf(it) == Evidence.WRONG_CLUSTER)) {
       timer.cancel();
       reclamation.endForGood(
-          "the data folder belongs to another cluster than the seeds at " + foreign + " do");
+          "the data folder belongs to another cluster than the seeds at "
+              + foreign
+              + " do; check --data and --seeds, and salvage its boards before you empty it");
     } else {
       telling.forEach(seed -> report(seed, current.evidenceOf(seed)));
       current.ask();
@@ -245,12 +247,12 @@ public final class ClusterCheck {
       boolean isRestored = reclamation.isRestored(seed);
       if (reclamation.hasRightTo(seed)) {
         return reclamation.isDefiedBy(seed, deadlineNanos) && isDirectoryTaken()
-            ? Evidence.WRONG_CLUSTER
+            ? evidenceOfUnrelated(seed)
             : Evidence.NONE;
       } else if (!isMember && isAmong(seed, roll.removed())) {
         return Evidence.NONE; // An address may have had several servers; only the last counts.
       } else if (isMember && (isDirectoryTaken() || isSuccessor(seed, roll))) {
-        return isRestored ? Evidence.REPLACED : Evidence.WRONG_CLUSTER;
+        return isRestored ? Evidence.REPLACED : evidenceOfUnrelated(seed);
       } else if (answer == null && !isUnanswered && !mirror.isWhole()) {
         return Evidence.NONE;
       } else if (!isMember && !hasSeenSeeds()) {
@@ -261,6 +263,22 @@ public final class ClusterCheck {
       return isUnanswered && isRestored
           ? Evidence.REPLACED_UNLESS_DIRECTORY_ANSWERS
           : Evidence.NONE;
+    }
+
+    /**
+     * Judges a seed of an unrelated cluster that has taken the place of this one's directory. Only
+     * a lone stray stops. Any other server is fenced, so that an adoption can keep its boards. One
+     * that has restarted first leaves its peers the time to reclaim the seeds.
+     */
+    private Evidence evidenceOfUnrelated(Address seed) {
+      if (requireNonNull(links.occupantOf(seed)).facts().isFenced()) {
+        return Evidence.NONE;
+      } else if (registration.hasJoined() || fencing.isFenced()) {
+        return Evidence.REPLACED;
+      } else if (!reclamation.hasWorkingGroup()) {
+        return Evidence.WRONG_CLUSTER;
+      }
+      return clock.nanos() >= deadlineNanos ? Evidence.REPLACED : Evidence.NONE;
     }
 
     /** A working directory would have called its namesake back, had it not been cut off. */

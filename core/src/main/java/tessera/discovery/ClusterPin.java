@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.api.Request.FoundCluster;
 import tessera.base.Address;
@@ -16,8 +18,9 @@ import tessera.link.DatagramLinks;
 import tessera.runtime.Clock;
 
 /**
- * Holds a server to the cluster that its operator has named. An empty disk says nothing, so this is
- * all that tells a wiped seed from a new one, or a replacement from a stranger with the same name.
+ * Holds a server to the cluster that its operator has named, or that it has recorded. An empty disk
+ * says nothing, so this is all that tells a wiped seed from a new one, or a replacement from a
+ * stranger with the same name.
  *
  * <p>Only the lineage of the id is compared. A restore and a recovered directory keep that, and
  * must not need every server's settings to change.
@@ -35,13 +38,15 @@ public final class ClusterPin implements DirectoryMirror.Listener {
   /** A seed that has just started listens for longer than this before it founds a cluster. */
   private static final long CLAIM_NANOS = MILLISECONDS.toNanos(250);
 
-  private final long pinned;
   private final ServerIdentity identity;
   private final SeedList seeds;
   private final DatagramLinks links;
   private final DirectoryMirror mirror;
   private final Clock.Timer timer;
   private final Consumer<String> fatal;
+  private long pinned;
+  private @Nullable LongConsumer store;
+  private boolean isRecorded;
 
   /** The first argument is an id that the cluster has or has had, or 0 for no pin. */
   public ClusterPin(
@@ -67,20 +72,31 @@ public final class ClusterPin implements DirectoryMirror.Listener {
    * @throws WrongFolderException if the log is of another cluster
    */
   public void enforce() {
+    mirror.addListener(this);
     if (pinned == 0) {
       return;
     } else if (excludes(identity.cluster())) {
       throw new WrongFolderException(
-          "the data folder belongs to cluster %x, but this server is pinned to %x; change --data or --cluster"
+          "the data folder belongs to cluster %x, but this server is pinned to %x; change --data, --cluster or --pin-file"
               .formatted(identity.cluster(), pinned));
     }
     links.neverJoin(this::excludes);
-    mirror.addListener(this);
     timer.setAfter(0);
   }
 
+  /**
+   * Has this server pin itself to the first cluster that it joins, and to any that an operator has
+   * it adopted by. The store keeps the id outside the data folder.
+   */
+  public void recordIn(LongConsumer store) {
+    this.store = store;
+    follow(identity.cluster());
+  }
+
   private boolean excludes(long cluster) {
-    return cluster != 0 && ClusterId.lineageOf(cluster) != ClusterId.lineageOf(pinned);
+    return cluster != 0
+        && pinned != 0
+        && ClusterId.lineageOf(cluster) != ClusterId.lineageOf(pinned);
   }
 
   /** Returns the lineage of the cluster that this request would found, or 0 for a new one. */
@@ -101,7 +117,7 @@ public final class ClusterPin implements DirectoryMirror.Listener {
             ? "but the backup is of another"
             : "and has yet to find it: let it rejoin, or restore a backup of that cluster";
     return Optional.of(
-        "is pinned to cluster %x, %s. For a new cluster, start it without --cluster"
+        "is pinned to cluster %x, %s. For a new cluster, start it without --cluster, and delete its --pin-file"
             .formatted(pinned, remedy));
   }
 
@@ -132,10 +148,18 @@ public final class ClusterPin implements DirectoryMirror.Listener {
   /** A seed that is not pinned can still restore another cluster's backup onto this one. */
   @Override
   public void onAdvanced(Event event) {
-    long cluster = mirror.directory().cluster();
+    follow(mirror.directory().cluster());
+  }
+
+  private void follow(long cluster) {
+    if (store != null && cluster != 0 && (isRecorded ? excludes(cluster) : !excludes(cluster))) {
+      isRecorded = true;
+      pinned = cluster;
+      store.accept(cluster);
+    }
     if (excludes(cluster)) {
       fatal.accept(
-          "cluster %x was founded on this server, which is pinned to %x; empty its folder or change --cluster"
+          "cluster %x was founded on this server, which is pinned to %x; empty its folder, or change --cluster or --pin-file"
               .formatted(cluster, pinned));
     }
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -24,7 +25,10 @@ import tessera.runtime.Clock;
  * A seed's part in founding the cluster. On request it founds the directory's group, and then
  * creates the directory's board in that group.
  */
-public final class SeedBootstrap {
+public final class SeedBootstrap implements DirectoryMirror.Listener {
+  /** A time after any real founding, which takes no more room in a hello than a real one. */
+  private static final long LATEST_SECONDS = (1L << 35) - 1;
+
   private final ServerId self;
   private final ServerIdentity identity;
   private final SeedList seeds;
@@ -34,6 +38,10 @@ public final class SeedBootstrap {
   private final BoardTable boards;
   private final Clock clock;
   private final long listeningNanos;
+  private boolean isFounder;
+
+  /** An adoption may take a founder to another one. */
+  private long firstCluster;
 
   public SeedBootstrap(
       ServerId self,
@@ -54,7 +62,27 @@ public final class SeedBootstrap {
     this.boards = boards;
     this.clock = clock;
     this.listeningNanos = listeningNanos;
-    boards.addListener(SeedBootstrap::createIfDirectory);
+    boards.addListener(this::createIfDirectory);
+    mirror.addListener(this);
+  }
+
+  @Override
+  public void onAdvanced(Event event) {
+    if (firstCluster == 0) {
+      firstCluster = mirror.directory().cluster();
+    }
+  }
+
+  /**
+   * Returns the time of the founding that this server tells other clusters. A process that took
+   * part in it has had no other cluster, so any that lists it is the older one, whatever the clocks
+   * said.
+   */
+  public long foundedSeconds() {
+    long recorded = mirror.directory().founded();
+    return isFounder && recorded != 0 && identity.cluster() == firstCluster
+        ? LATEST_SECONDS
+        : recorded;
   }
 
   /**
@@ -131,11 +159,12 @@ public final class SeedBootstrap {
    * Creates the directory's board. Any member may do so, because the group exists only on request
    * and only the first creation takes effect.
    */
-  private static void createIfDirectory(Board board) {
+  private void createIfDirectory(Board board) {
     Group group = board.group();
     if (!board.isCreated()
         && group.id().equals(DirectoryApp.GROUP)
         && group.status() == Group.Status.MEMBER) {
+      isFounder |= identity.cluster() == 0;
       board.create(DirectoryApp.NAME, DirectoryApp.NAME, "{}".getBytes(UTF_8));
     }
   }

@@ -1,16 +1,17 @@
 package tessera.discovery;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.ClusterId;
+import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.group.api.Group;
-import tessera.group.api.Roster;
 import tessera.link.Claim;
 import tessera.link.DatagramLinks;
 import tessera.link.Occupant;
@@ -18,29 +19,33 @@ import tessera.runtime.Clock;
 
 /**
  * Delivers late the refusal of an {@code init} that ran on seeds which were cut off from their
- * cluster. A running server of the older cluster reclaims such a seed, which stops the cluster that
- * it founded. Once that cluster has boards, it takes a server with a working group to do so: one
- * without may just have been forgotten when its cluster was retired.
+ * cluster. A running server of the first cluster reclaims such a seed, which fences the cluster
+ * that it founded. An adoption then keeps that cluster's boards as copies. Once it has boards, only
+ * a server with a working group reclaims it: one without may just have been forgotten when its
+ * cluster was retired.
+ *
+ * <p>The first cluster is the one whose directory works without the seeds, or that lists a process
+ * which {@linkplain SeedBootstrap#foundedSeconds has founded} the other. Only if neither holds do
+ * the times of the foundings choose the side that serves until an operator decides.
  */
 public final class SeedReclamation {
   /** A server that was frozen needs a moment to learn that its groups have ceased to work. */
   private static final long PROOF_NANOS = SECONDS.toNanos(3);
-
-  private static final long NOTICE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-
-  /** How often a founder tells its cluster before it stops, since a hello may be lost. */
-  private static final int NOTICES = 3;
 
   private final ServerRegistration registration;
   private final SeedList seeds;
   private final DatagramLinks links;
   private final DirectoryMirror mirror;
   private final BoardTable boards;
+  private final ClusterCheck.Fencing fencing;
   private final Clock clock;
   private Consumer<String> fatal;
 
   /** Since when a group here has worked while a seed was to be reclaimed. */
   private long workingSinceNanos = Clock.NEVER;
+
+  /** A claim counts once, or it would raise a fence again that an operator has lifted. */
+  private @Nullable Occupant heeded;
 
   public SeedReclamation(
       ServerRegistration registration,
@@ -48,6 +53,7 @@ public final class SeedReclamation {
       DatagramLinks links,
       DirectoryMirror mirror,
       BoardTable boards,
+      ClusterCheck.Fencing fencing,
       Clock clock,
       Consumer<String> fatal) {
     this.registration = registration;
@@ -55,6 +61,7 @@ public final class SeedReclamation {
     this.links = links;
     this.mirror = mirror;
     this.boards = boards;
+    this.fencing = fencing;
     this.clock = clock;
     this.fatal = fatal;
     links.useForeignClaims(this::claimOnForeigner);
@@ -72,37 +79,29 @@ public final class SeedReclamation {
     fatal.accept(why);
   }
 
-  /**
-   * Checks, as it must often do, whether this server was reclaimed, and if so begins to stop it.
-   */
-  boolean stopsThisServer() {
-    boolean isWorking =
-        seeds.foreign().stream().anyMatch(this::hasRightTo)
-            && boards.all().stream().anyMatch(it -> it.group().status() == Group.Status.MEMBER);
+  /** Checks, as it must often do, whether this server was reclaimed, and if so fences it. */
+  void poll() {
+    boolean isWorking = seeds.foreign().stream().anyMatch(this::hasRightTo) && hasWorkingGroup();
     workingSinceNanos = isWorking ? Math.min(workingSinceNanos, clock.nanos()) : Clock.NEVER;
 
     Directory copy = mirror.directory();
     Occupant reclaimant = links.reclaimant();
-    if (reclaimant == null
-        || copy.cluster() == 0
-        || copy.founded() < reclaimant.facts().founded()
-        || copy.isRestored()) {
-      return false;
-    } else if (reclaimant.cluster() == copy.cluster()) {
-      fatal.accept(
-          "init founded this server's cluster on "
-              + reclaimant.server()
-              + ", a seed of another cluster that still runs: see that seed's log");
-    } else {
-      Roster roster = copy.roster();
-      boolean isFounder = roster.epoch() == 0 && roster.contains(seeds.ownName());
-      stopAfter(
-          isFounder ? NOTICES : 0,
-          "this server is a seed of another cluster, which still runs on "
-              + reclaimant.server()
-              + ": give it an empty folder to rejoin, or stop all of that cluster's servers");
+    // A lone stray is left to the ClusterCheck, which stops it.
+    if (reclaimant != null
+        && !reclaimant.equals(heeded)
+        && copy.cluster() != 0
+        && (registration.hasJoined() || hasWorkingGroup())) {
+      heeded = reclaimant;
+      if (!copy.isRestored()
+          && ClusterId.lineageOf(reclaimant.cluster())
+              != ClusterId.lineageOf(registration.cluster())) {
+        fencing.onReplacedBy(reclaimant, true);
+      }
     }
-    return true;
+  }
+
+  boolean hasWorkingGroup() {
+    return boards.all().stream().anyMatch(it -> it.group().status() == Group.Status.MEMBER);
   }
 
   /** A server that has not joined since it started may be a stray, and so has no right to any. */
@@ -112,8 +111,18 @@ public final class SeedReclamation {
     return registration.hasJoined()
         && occupant != null
         && ServerCaller.isClaimed(copy, occupant.server(), occupant.advertised())
-        && (occupant.facts().founded() == 0 || occupant.facts().founded() >= copy.founded())
+        && (occupant.facts().founded() == 0
+            || occupant.facts().founded() >= copy.founded()
+            || directoryWorksWithoutSeeds())
         && !isRestored(seed);
+  }
+
+  private boolean directoryWorksWithoutSeeds() {
+    Board replica = boards.get(DirectoryApp.GROUP);
+    return replica != null
+        && replica.group().status() == Group.Status.MEMBER
+        && replica.group().roster().size() > 1
+        && seeds.areMost(seeds.foreign());
   }
 
   /** Whether a seed that this server is too weak to reclaim still ran after a given time. */
@@ -148,16 +157,7 @@ public final class SeedReclamation {
         && occupant.advertised().equals(advertised)
         && occupant.facts().founded() != 0
         && hasRightTo(seed)
+        && !fencing.isFenced()
         && (occupant.claim() != Claim.IN_USE || workingSinceNanos <= clock.nanos() - PROOF_NANOS);
-  }
-
-  private void stopAfter(int notices, String reason) {
-    if (notices == 0) {
-      fatal.accept(reason);
-      return;
-    }
-    links.useClaims((server, address) -> Claim.RECLAIMED);
-    mirror.directory().positions().forEach(it -> links.call(it.id(), it.server().address()));
-    clock.timer(() -> stopAfter(notices - 1, reason)).setAfter(NOTICE_INTERVAL_NANOS);
   }
 }

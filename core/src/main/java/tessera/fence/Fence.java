@@ -41,7 +41,7 @@ public final class Fence implements DirectoryMirror.Listener {
   private static final int MAX_NAMED = 8;
 
   private static final String MESSAGE =
-      "%s is fenced, because %s follow another directory of this cluster. Look at `tessera status`,"
+      "%s is fenced, because %s follow another directory. Look at `tessera status`,"
           + " and run `tessera server adopt` through a server of the side that is to go on";
 
   private static final Answer.Refused STARTING =

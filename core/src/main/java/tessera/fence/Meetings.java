@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -104,11 +105,10 @@ public final class Meetings implements ClusterCheck.Fencing {
     this.timer = clock.timer(this::revisit);
   }
 
-  public void start(DatagramLinks links, Metrics metrics) {
+  public void start(DatagramLinks links, LongSupplier foundedSeconds, Metrics metrics) {
     links.useForeignHelloListener(this::onForeignHello);
     links.useFacts(
-        () ->
-            new ClusterFacts(mirror.directory().founded(), fence.isOpposed(), adoption.cluster()));
+        () -> new ClusterFacts(foundedSeconds.getAsLong(), fence.isOpposed(), adoption.cluster()));
     calls.serve(Command.Meet.class, (meet, answer) -> onCalled(meet.caller(), answer));
     fence.addListener(() -> timer.setWithin(PAUSE_NANOS));
     if (fence.isUp()) {
@@ -165,6 +165,11 @@ public final class Meetings implements ClusterCheck.Fencing {
     return isOfOwnLineage(seed.cluster())
         && (seed.facts().isRecovered() || own.generation() > 0)
         && !strangers.contains(seed.cluster());
+  }
+
+  @Override
+  public boolean isFenced() {
+    return fence.isUp();
   }
 
   @Override
@@ -398,6 +403,8 @@ public final class Meetings implements ClusterCheck.Fencing {
       return "descendant";
     } else if (own.generationsSharedWith(other.cluster()) > 0) {
       return "rival";
+    } else if (!isOfOwnLineage(other.cluster().id()) && !mirror.directory().isRestored()) {
+      return "unrelated";
     }
     return fences(other) ? "restored" : "backup_source";
   }

@@ -11,8 +11,8 @@ public enum Claim {
   /** The recipient is listed, and the cluster can take it back now, through the sender. */
   INVITED,
   /**
-   * The recipient's cluster was founded on a seed of an older one, which still runs. The older one
-   * tells that seed, and the seed tells its own cluster.
+   * The recipient's cluster was founded on a seed of an older one, which still runs. That seed then
+   * fences its own cluster.
    */
   RECLAIMED,
   /** The recipient is in another cluster, and the sender's was restored from a backup. */

@@ -12,8 +12,8 @@ final class FenceReport {
     JsonNode others = status.path("unadopted");
     if (!status.path("fenced").isEmpty()) {
       System.out.printf(
-          "%nFENCED: %s refuse edits and default reads, because another directory of this cluster"
-              + " may serve them.%n",
+          "%nFENCED: %s refuse edits and default reads, because another directory"
+              + " may serve their boards.%n",
           TextTable.text(status.path("fenced")));
     }
     if (others.isEmpty()) {

@@ -49,7 +49,8 @@ final class InitCommand implements Callable<Integer> {
         response.status() == 201
             ? "The cluster is founded, and boards can be made."
             : "The cluster was founded already, and boards can be made.");
-    System.out.println("Pin every server to it, with --cluster or this in /etc/tessera/cluster:");
+    System.out.println(
+        "Pin new and replaced machines to it, with --cluster or this in /etc/tessera/cluster:");
     System.out.println("TESSERA_CLUSTER=" + id);
     return 0;
   }

@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
 
 /** Runs {@code init} on seeds that were wiped, and that hear from no other server. */
 final class MistakenInitTest {
@@ -43,26 +45,76 @@ final class MistakenInitTest {
   }
 
   @Test
-  void theSeedsEndWithTheStatusAfterWhichSystemdDoesNotStartThemAgain(
-      @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+  void seedsWithPinFilesRefuseItUntilTheFilesAreDeleted(@TempDir(cleanup = ON_SUCCESS) Path dir)
+      throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      String id = cluster.found().split("TESSERA_CLUSTER=", -1)[1].strip();
+      Path pin = dir.resolve("pins/cluster");
+      for (ProcessCluster.Server seed : cluster.servers) {
+        seed.kill();
+        seed.flags = List.of("--pin-file=" + pin);
+        seed.start();
+        seed.awaitReady();
+      }
+      assertThat(pin).hasContent(id);
+
+      wipe(cluster.servers);
+      LaunchedProcess init = cluster.init();
+      assertThat(init.exitCode()).isEqualTo(1);
+      assertThat(init.err()).contains("is pinned to cluster " + id, "delete its --pin-file");
+
+      Files.delete(pin);
+      for (ProcessCluster.Server seed : cluster.servers) {
+        seed.kill();
+        seed.wipe();
+      }
+      String next = cluster.found().split("TESSERA_CLUSTER=", -1)[1].strip();
+      assertThat(next).isNotEqualTo(id);
+      assertThat(pin).hasContent(next);
+    }
+  }
+
+  @Test
+  void theSecondClusterIsFencedAndItsPinFollowsAnAdoption(@TempDir(cleanup = ON_SUCCESS) Path dir)
+      throws Exception {
     try (var cluster = new ProcessCluster(dir, 4)) {
       cluster.found();
       List<ProcessCluster.Server> seeds = cluster.servers.subList(0, 3);
-      cluster.server("s4").process().pause();
-      seeds.forEach(ProcessCluster.Server::kill);
-      for (ProcessCluster.Server seed : seeds) {
-        seed.wipe();
-        seed.start();
-      }
+      ProcessCluster.Server survivor = cluster.server("s4");
+      Path pin = dir.resolve("pin");
+      seeds.forEach(seed -> seed.flags = List.of("--pin-file=" + pin));
+      survivor.process().pause();
+      wipe(seeds);
       assertThat(cluster.init().exitCode()).isZero();
 
-      cluster.server("s4").process().signal("CONT");
+      survivor.process().signal("CONT");
 
       for (ProcessCluster.Server seed : seeds) {
-        assertThat(seed.process().exitCode()).isEqualTo(2);
-        assertThat(seed.process().err()).hasLineCount(1).contains("a seed of another cluster");
-        Files.writeString(seed.process().errFile(), ""); // The cluster takes any line for a crash.
+        Await.until("it is fenced", () -> seed.http.get("/v1/boards/x").text().contains("fenced"));
       }
+      order(cluster, dir, "board", "accept-loss", ".directory", "--lost=s1,s2,s3");
+      order(cluster, dir, "server", "adopt", "s1", "s2", "s3");
+      for (ProcessCluster.Server seed : seeds) {
+        seed.awaitReady();
+      }
+      assertThat(pin).hasContent(survivor.http.insist("GET", "/v1/cluster", "").field("id"));
+    }
+  }
+
+  private static void order(ProcessCluster cluster, Path dir, String... words) throws Exception {
+    var command = new ArrayList<>(List.of(words));
+    command.add("--url=http://127.0.0.1:" + cluster.server("s4").port);
+    command.addAll(List.of("--secret-file=" + cluster.secret, "--yes"));
+    try (var order = LaunchedProcess.in(dir, command.toArray(String[]::new))) {
+      assertThat(order.exitCode()).as(order.err()).isZero();
+    }
+  }
+
+  private static void wipe(List<ProcessCluster.Server> seeds) throws Exception {
+    seeds.forEach(ProcessCluster.Server::kill);
+    for (ProcessCluster.Server seed : seeds) {
+      seed.wipe();
+      seed.start();
     }
   }
 }

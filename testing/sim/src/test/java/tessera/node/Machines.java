@@ -51,6 +51,8 @@ final class Machines {
   private final FleetSettings settings;
   private final Map<Integer, Long> pins = new TreeMap<>();
 
+  private long clockShiftMillis;
+
   Machines(int keepers) {
     this.settings = FleetSettings.DEFAULT.withKeepers(keepers);
   }
@@ -162,8 +164,13 @@ final class Machines {
         () -> Arrays.stream(numbers).allMatch(number -> get(number).isReady()));
   }
 
+  /** Sets every machine's clock, as a site does that has no source of time. */
+  void shiftClocks(long millis) {
+    clockShiftMillis += millis;
+  }
+
   private long wallMillis() {
-    return NANOSECONDS.toMillis(world.nanos());
+    return clockShiftMillis + NANOSECONDS.toMillis(world.nanos());
   }
 
   static ServerId name(int number) {

@@ -161,8 +161,9 @@ final class OutdatedSeedsTest {
 
     machines.heal();
 
-    awaitAllStopped(SEEDS);
+    awaitAllFenced(SEEDS);
     machines.runSeconds(50);
+    assertThat(numbers()).noneMatch(number -> machines.get(number).isFenced());
     numbers().forEach(number -> assertThat(machines.get(number).lastWords).isEmpty());
   }
 
@@ -219,11 +220,5 @@ final class OutdatedSeedsTest {
     machines.await(
         "all are fenced",
         () -> survivors.stream().allMatch(number -> machines.get(number).isFenced()));
-  }
-
-  private void awaitAllStopped(List<Integer> survivors) {
-    machines.await(
-        "all have stopped",
-        () -> survivors.stream().noneMatch(number -> machines.get(number).lastWords.isEmpty()));
   }
 }

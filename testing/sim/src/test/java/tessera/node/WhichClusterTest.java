@@ -448,7 +448,7 @@ final class WhichClusterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aClusterThatInitFoundedOnCutOffSeedsStopsAndTheOldOneGoesOn(boolean keepsTheDirectory) {
+  void aClusterThatInitFoundedOnCutOffSeedsIsFencedAndTheOldOneGoesOn(boolean keepsTheDirectory) {
     foundSix();
     if (keepsTheDirectory) {
       moveDirectoryOffSeeds(false);
@@ -462,7 +462,7 @@ final class WhichClusterTest {
     machines.heal();
     machines.runSeconds(20);
 
-    assertStopped(1, 2, 3);
+    assertSecondIsFenced(1, 2, 3);
     machines.runSeconds(40);
     machines.startEmpty(SEEDS, 1, 2, 3);
     if (!keepsTheDirectory) {
@@ -473,7 +473,7 @@ final class WhichClusterTest {
   }
 
   @Test
-  void itAlsoStopsIfItHasTakenTheDirectorysPlaceUnderOtherNames() {
+  void itIsAlsoFencedIfItHasTakenTheDirectorysPlaceUnderOtherNames() {
     foundSix();
     machines.cutOff(1, 2, 3);
     machines.startRenamed(SEEDS, 1, 2, 3);
@@ -482,28 +482,27 @@ final class WhichClusterTest {
     machines.heal();
     machines.runSeconds(20);
 
-    assertStopped(1, 2, 3);
+    assertSecondIsFenced(1, 2, 3);
     assertThat(machines.get(4).read("north")).isInstanceOf(Answer.Found.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an empty disk that is not pinned does not know of its cluster",
-      withExceptions = Violation.class)
-  void initOnWipedSeedsThatAreCutOffDeniesNoBoard() {
+  void seedsThatRecordedTheirClusterDenyNoBoardWhenTheyAreWipedAndCutOff() {
     foundSix();
+    var recorded = new ArrayList<Long>();
+    machines.get(1).node.pin().recordIn(recorded::add);
+    machines.pin(recorded.get(0), 1, 2, 3);
     machines.cutOff(1, 2, 3);
     machines.startEmpty(SEEDS, 1, 2, 3);
 
-    machines.get(1).init();
+    assertThat(machines.get(1).init()).isInstanceOf(Answer.Invalid.class);
     machines.runSeconds(20);
 
-    Answer read = machines.get(1).read("north");
-    Violation.require(!(read instanceof Answer.Invalid), "no board is denied", "%s", read);
+    assertThat(machines.get(1).read("north")).isInstanceOf(Answer.Refused.class);
   }
 
   @Test
-  void whatTheSecondClusterConfirmedCanBeReadWhileItsServersAreCutOffAgain() {
+  void whatTheSecondClusterConfirmedCanBeReadAfterItsServersHaveRestarted() {
     foundSix();
     machines.cutOff(1, 2, 3);
     machines.startEmpty(SEEDS, 1, 2, 3);
@@ -513,17 +512,19 @@ final class WhichClusterTest {
     assertThat(machines.get(1).book("south", "stray")).isInstanceOf(Answer.Confirmed.class);
     machines.heal();
     machines.runSeconds(20);
-    assertStopped(1, 2, 3);
+    assertSecondIsFenced(1, 2, 3);
 
     machines.cutOff(1, 2, 3);
     machines.restart(1, 2, 3);
-    machines.awaitReady(1, 2, 3);
+    machines.runSeconds(10);
 
-    assertThat(stateOf(machines.get(2).read("south"))).contains("stray");
+    assertSecondIsFenced(1, 2, 3);
+    assertThat(stateOf(machines.get(2).ask(new Request.Read("south", OptionalLong.of(1)))))
+        .contains("stray");
   }
 
   @Test
-  void aSeedThatInitFoundedAClusterOnThroughRedirectedGreetingsStops() {
+  void aSeedThatInitFoundedAClusterOnThroughRedirectedGreetingsIsFenced() {
     foundSix();
     redirectGreetingsOfWipedSeed();
     machines.get(1).init();
@@ -531,7 +532,7 @@ final class WhichClusterTest {
     machines.heal();
     machines.runSeconds(20);
 
-    assertStopped(1);
+    assertSecondIsFenced(1);
     assertRejoined(2, 3, 4, 5, 6);
   }
 
@@ -879,6 +880,16 @@ final class WhichClusterTest {
       assertThat(survivor.create("south", 4, 5, 6)).isInstanceOf(Answer.Refused.class);
       assertThat(survivor.ask(new Request.Read("north", OptionalLong.of(0))))
           .isInstanceOf(Answer.Found.class);
+    }
+  }
+
+  private void assertSecondIsFenced(int... numbers) {
+    for (int number : numbers) {
+      Machines.Machine seed = machines.get(number);
+      assertThat(seed.isFenced()).as("whether s%d is fenced", number).isTrue();
+      assertThat(seed.isReady()).isFalse();
+      assertThat(seed.read("north")).isInstanceOf(Answer.Refused.class);
+      assertThat(seed.book("north", "late")).isInstanceOf(Answer.Refused.class);
     }
   }
 
