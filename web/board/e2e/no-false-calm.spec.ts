@@ -42,9 +42,10 @@ test("a board that cannot have a majority anywhere is called so", async ({ open 
 
 test("slow servers are marked, with the boards that wait for them", async ({ open }) => {
   const page = await fleetWith(open, "rotterdam-north");
-  const status = await api<object>("GET", "/v1/status");
+  const status = await api<{ servers: object[] }>("GET", "/v1/status");
+  const servers = status.servers.map((server) => ({ ...server, health: "up" }));
   const slowBoards = [{ board: "rotterdam-north", servers: ["s2", "s3"] }];
-  const json = { ...status, silent: [], troubles: [], slow: ["s2", "s3"], slowBoards };
+  const json = { ...status, servers, silent: [], troubles: [], slow: ["s2", "s3"], slowBoards };
 
   await page.context().route("**/v1/status*", (route) => route.fulfill({ json }));
 
