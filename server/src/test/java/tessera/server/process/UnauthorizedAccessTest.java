@@ -120,8 +120,9 @@ final class UnauthorizedAccessTest {
       assertThat(intruder.get("/v1/placement").text()).contains("mine").doesNotContain("theirs");
       try (var socket = Socket.to(intruder)) {
         for (String type : List.of("read", "history", "retention", "watch", "presence")) {
-          String request = "{'type':'%s','ref':1,'board':'theirs','client':'c','data':1}";
-          assertThat(socket.ask(request.formatted(type)).path("reason").asString())
+          String request = "{'type':'%s','ref':1,'board':'theirs'%s}";
+          String more = type.equals("presence") ? ",'client':'c','data':1" : "";
+          assertThat(socket.ask(request.formatted(type, more)).path("reason").asString())
               .isEqualTo("forbidden");
         }
         String both = "{'type':'edit','ref':2," + edit("x", "mine", "theirs").substring(1);
@@ -141,7 +142,9 @@ final class UnauthorizedAccessTest {
     var intruder = new Http(cluster.server("s4").port, token(3600));
     String body = edit("x", "mine");
     String posing =
-        "{'subject':'root','settled':1000," + body.substring(1).replace("'n':1", "'n':1001");
+        "{'x-subject':'root','settled':1000," + body.substring(1).replace("'n':1", "'n':1001");
+    assertThat(intruder.edit(posing.replace("x-subject", "subject")).field("reason"))
+        .isEqualTo("unknown_field");
     long seq = intruder.insist("POST", "/v1/edits", posing).json().at("/seqs/mine").asLong();
 
     assertThat(admin.insist("POST", "/v1/edits", body).json().at("/seqs/mine").asLong())
