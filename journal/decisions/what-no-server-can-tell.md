@@ -9,7 +9,6 @@
 | `init` reaches wiped seeds that are cut off, and must found nothing. | The cluster was torn down, and is founded afresh with the same command lines. `init` must succeed. | Only the operator: `--cluster`. |
 | An empty server's seeds are another cluster's, with the same secret. | It is meant to join that cluster. | `--cluster`, or a secret for each cluster. |
 | Servers of cluster X find their seeds in cluster Y, because `init` ran on the wiped seeds. Y must stop. | Y was there first. X was founded by mistake on empty folders, and the seeds have got their first folders back. X must stop. | Only the times of the two foundings, which is why clocks decide. Neither side erases anything. |
-| A trial restore runs with the live cluster's secret, and its seeds' names and addresses. | It is a real restore, and the survivors must be fenced. | A secret of its own. A fence is the safe choice, since it loses nothing and can be lifted. |
 | The network has just healed between two directories, and the old side confirms an edit. | The cut lasts, and nobody has given a command. A majority must confirm edits. | Nothing, until the first datagram crosses. A lease would have to be granted by the minority, which would make every board depend on it. |
 | A restored cluster has other addresses, and the old one goes on. | It is a drill beside a healthy fleet. | Only the operator, who must stop the old servers. |
 | A recovered directory denies a board on servers that it never knew, and that nobody has named. | No such server ever joined, and the name must be free. | Naming them in `--lost`. |
@@ -27,7 +26,7 @@ Each twin is real. But a proof holds only if the twin's outcome is needed, and t
 | Wiped seeds | It holds for replaced machines. For a machine that has lost only its data folder it is a choice: a file outside the folder could refuse `init`, and founding afresh would then need a flag. |
 | Another cluster's seeds | It holds, with the same exception. |
 | Two foundings | It holds. Clocks are a choice, since both clusters could be fenced until a command. |
-| A trial restore | It is a choice. A restore could be told whether it replaces the cluster, but an operator who forgot to say so would be left with two that serve. |
+| A trial restore | It was a choice, and [a restore is now told](replacing-a-cluster.md) whether it replaces the cluster. |
 | A healed network | It holds until the first datagram arrives. It does not cover the seconds that a meeting then takes. |
 | Other addresses | It holds. |
 | Unknown servers | It holds, unless no name is ever free again without a command. |

@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.util.List;
 import java.util.OptionalLong;
+import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -32,6 +33,8 @@ public sealed interface BackupRequest extends Request {
       case 13 -> new LoadHistory(in.string(), in.fixed64(), in.number(), in.bytes());
       case 14 -> new Trace(in.string());
       case 15 -> new ListServers();
+      case 16 -> new Probe(in.list(Address::read));
+      case 17 -> new Succeed(in.fixed64(), in.flag(), in.list(Address::read));
       default -> throw new MalformedException("unknown archival request " + kind);
     };
   }
@@ -204,6 +207,47 @@ public sealed interface BackupRequest extends Request {
     @Override
     public void write(Encoder out) {
       out.number(3).string(board).number(after).number(count);
+    }
+  }
+
+  /**
+   * Has the server that takes it call these addresses, even before it has a cluster. The answer is
+   * an {@link Answer.Batch} with the {@link Report.Introduction} of each server there that is in
+   * another cluster, and is not fenced by this one.
+   */
+  record Probe(List<Address> addresses) implements BackupRequest {
+    public static final int MAX_ADDRESSES = 32;
+
+    public Probe {
+      if (addresses.size() > MAX_ADDRESSES) {
+        throw new MalformedException("a probe has too many addresses");
+      }
+    }
+
+    @Override
+    public String board() {
+      return "";
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(16).list(addresses, Address::write);
+    }
+  }
+
+  /**
+   * Records the cluster's {@link Succession}, and where the servers of its source ran. The answer
+   * is {@link Answer.Created}, which is not fresh if this cluster does not come from that source.
+   */
+  record Succeed(long source, boolean replaces, List<Address> servers) implements BackupRequest {
+    @Override
+    public String board() {
+      return "";
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(17).fixed64(source).flag(replaces).list(servers, Address::write);
     }
   }
 

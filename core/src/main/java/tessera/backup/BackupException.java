@@ -16,7 +16,7 @@ public class BackupException extends RuntimeException {
   }
 
   /** Returns the answer if it has the expected type, and otherwise throws. */
-  static <T extends Answer> T expect(Class<T> kind, Answer answer, String subject) {
+  public static <T extends Answer> T expect(Class<T> kind, Answer answer, String subject) {
     if (kind.isInstance(answer)) {
       return kind.cast(answer);
     }

@@ -21,6 +21,7 @@ import tessera.directory.BoardEntry;
 import tessera.directory.BoardSettings;
 import tessera.directory.ChangeRejection;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -122,6 +123,13 @@ public final class BackupRequestHandler {
           deadlineNanos,
           outcome -> answer.accept(toAnswer(retire.names().get(0), outcome)));
     }
+  }
+
+  public void succeed(BackupRequest.Succeed request, long deadlineNanos, Consumer<Answer> answer) {
+    directory.submit(
+        new DirectoryChange.Succeed(request.source(), request.replaces(), request.servers()),
+        deadlineNanos,
+        outcome -> answer.accept(toAnswer(DirectoryApp.NAME, outcome)));
   }
 
   private Answer toAnswer(String board, Answer outcome) {

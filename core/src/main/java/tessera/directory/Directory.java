@@ -18,10 +18,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.OwedCommit;
 import tessera.api.Report;
+import tessera.api.Succession;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.base.Address;
 import tessera.base.ClusterId;
 import tessera.base.Formats;
 import tessera.base.ServerId;
@@ -52,6 +54,7 @@ public final class Directory implements State, StreamedState, EraAware {
    * @param format the active format, left out in a cluster of format 10 that has finalized none
    * @param isReplacementPaused true while an operator wants no server replaced, and otherwise left
    *     out
+   * @param succession left out unless a restore has recorded it
    */
   record Header(
       long cluster,
@@ -63,7 +66,8 @@ public final class Directory implements State, StreamedState, EraAware {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FenceRecord fence,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasAdopted,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer format,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isReplacementPaused) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isReplacementPaused,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Succession succession) {
     /** Returns the header of a cluster that has just been founded, or has yet to be. */
     static Header first(
         long cluster,
@@ -72,7 +76,7 @@ public final class Directory implements State, StreamedState, EraAware {
         @Nullable Integer format) {
       int nextGroup = DirectoryApp.GROUP.number();
       return new Header(
-          cluster, nextGroup, null, isRestoring, founded, null, null, null, format, null);
+          cluster, nextGroup, null, isRestoring, founded, null, null, null, format, null, null);
     }
 
     Header withSettings(@Nullable Integer active, @Nullable Boolean isPaused) {
@@ -86,7 +90,8 @@ public final class Directory implements State, StreamedState, EraAware {
           fence,
           hasAdopted,
           active,
-          isPaused);
+          isPaused,
+          succession);
     }
 
     Header with(int group, @Nullable Era nextEra, @Nullable Boolean restoring) {
@@ -100,7 +105,8 @@ public final class Directory implements State, StreamedState, EraAware {
           fence,
           hasAdopted,
           format,
-          isReplacementPaused);
+          isReplacementPaused,
+          succession);
     }
 
     Header named(ClusterId id) {
@@ -114,7 +120,8 @@ public final class Directory implements State, StreamedState, EraAware {
           null,
           hasAdopted,
           format,
-          isReplacementPaused);
+          isReplacementPaused,
+          succession);
     }
 
     Header with(FenceRecord next) {
@@ -128,7 +135,23 @@ public final class Directory implements State, StreamedState, EraAware {
           next,
           hasAdopted,
           format,
-          isReplacementPaused);
+          isReplacementPaused,
+          succession);
+    }
+
+    Header with(Succession next) {
+      return new Header(
+          cluster,
+          nextGroup,
+          era,
+          isRestoring,
+          founded,
+          recovered,
+          fence,
+          hasAdopted,
+          format,
+          isReplacementPaused,
+          next);
     }
 
     Header adopting() {
@@ -142,7 +165,8 @@ public final class Directory implements State, StreamedState, EraAware {
           fence,
           true,
           format,
-          isReplacementPaused);
+          isReplacementPaused,
+          succession);
     }
   }
 
@@ -151,7 +175,8 @@ public final class Directory implements State, StreamedState, EraAware {
       List<FleetPosition> seats,
       List<BoardEntry> boards,
       List<DeletedBoard> graves,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Report.KeptCopy> copies) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Report.KeptCopy> copies,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Address> formerServers) {}
 
   /** Is notified as each entry is written, which may be in the middle of a change. */
   interface Observer {
@@ -174,6 +199,11 @@ public final class Directory implements State, StreamedState, EraAware {
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
   private final DeletedBoards deletedBoards = new DeletedBoards();
   private final RecordedCopies copies = new RecordedCopies();
+
+  /** They are not in the header, which is hashed at each change and is sent with each excerpt. */
+  private List<Address> formerServers = List.of();
+
+  private StateHash formerServersHash = StateHash.ZERO;
 
   /** The most recent orphans that an excerpt has received, or null in a whole copy. */
   private final @Nullable Map<GroupId, DirectoryExcerpt.Orphan> orphans;
@@ -218,6 +248,7 @@ public final class Directory implements State, StreamedState, EraAware {
     document.boards().forEach(directory::put);
     document.graves().forEach(directory.deletedBoards::add);
     Stream.ofNullable(document.copies()).flatMap(List::stream).forEach(directory.copies::add);
+    directory.setFormerServers(requireNonNullElse(document.formerServers(), List.of()));
     return directory;
   }
 
@@ -465,6 +496,18 @@ public final class Directory implements State, StreamedState, EraAware {
     return header.isRestoring() != null;
   }
 
+  /** Returns null unless the cluster was restored. */
+  public @Nullable Succession succession() {
+    return header.succession() != null || !isRestored()
+        ? header.succession()
+        : new Succession(0, false, founded());
+  }
+
+  /** Returns where the cluster ran whose backup this one comes from. An excerpt has none. */
+  public List<Address> formerServers() {
+    return formerServers;
+  }
+
   /** Whether a restore has begun and has not finished, so boards are yet to come. */
   public boolean isRestoring() {
     return Boolean.TRUE.equals(header.isRestoring());
@@ -581,6 +624,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return setRestoring(null);
     } else if (change instanceof DirectoryChange.SetRestoring set) {
       return setRestoring(set.isRestoring());
+    } else if (change instanceof DirectoryChange.Succeed succeed) {
+      return succeed(succeed);
     } else if (change instanceof DirectoryChange.Register register) {
       return new FormatRules(this)
           .objectionTo(register.server())
@@ -635,6 +680,7 @@ public final class Directory implements State, StreamedState, EraAware {
         .plus(serializedBoards.hash())
         .plus(deletedBoards.serialized().hash())
         .plus(copies.serialized().hash())
+        .plus(formerServersHash)
         .plus(DirectoryJson.hash(header));
   }
 
@@ -650,6 +696,9 @@ public final class Directory implements State, StreamedState, EraAware {
     if (orphans == null) {
       text.member("seats", positions()).table("boards", serializedBoards);
       text.table("graves", deletedBoards.serialized());
+      if (!formerServers.isEmpty()) {
+        text.member("formerServers", formerServers);
+      }
       return (copies.serialized().bytes() == 0 ? text : text.table("copies", copies.serialized()))
           .end();
     }
@@ -806,6 +855,27 @@ public final class Directory implements State, StreamedState, EraAware {
     }
     header = header.with(nextGroup(), header.era(), isRestoring);
     return Optional.empty();
+  }
+
+  private Optional<Rejection> succeed(DirectoryChange.Succeed change) {
+    Succession known = header.succession();
+    boolean isRepeated = known != null && known.source() == change.source();
+    if (!isRepeated && (!isRestoring() || (known != null && hasBoards()))) {
+      return ChangeRejection.STALE.because("the cluster does not come from that backup");
+    }
+    boolean didReplace = known != null && isRepeated && known.replaces();
+    header =
+        header.with(new Succession(change.source(), didReplace || change.replaces(), founded()));
+    setFormerServers(change.servers());
+    if (change.replaces() && !didReplace) {
+      header = header.with(fence().withOnlyKinOf(clusterId()));
+    }
+    return Optional.empty();
+  }
+
+  private void setFormerServers(List<Address> addresses) {
+    formerServers = List.copyOf(addresses);
+    formerServersHash = addresses.isEmpty() ? StateHash.ZERO : DirectoryJson.hash(formerServers);
   }
 
   private Optional<Rejection> setFence(Optional<FenceRecord> next) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import tessera.api.Standing;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 
 /**
  * The servers of other directories that this one does not outrank. It is part of the header, so
@@ -33,6 +34,12 @@ public record FenceRecord(long cluster, int lifts, List<Standing> rivals) {
     return covers(rival) || next.size() > MAX_RIVALS
         ? Optional.empty()
         : Optional.of(new FenceRecord(cluster, lifts, next));
+  }
+
+  /** Strikes off the servers that a restored cluster has given way to. */
+  FenceRecord withOnlyKinOf(ClusterId own) {
+    return new FenceRecord(
+        cluster, lifts + 1, rivals.stream().filter(it -> own.isKinOf(it.cluster())).toList());
   }
 
   Optional<FenceRecord> after(DirectoryChange.RecordFence change) {

@@ -29,8 +29,8 @@ import tessera.runtime.Clock;
  *
  * <ul>
  *   <li>The seeds' cluster has taken the places of most of this one's directory.
- *   <li>The seeds' cluster was restored from a backup, and either runs under the names of this
- *       one's servers, or this one's directory does not answer.
+ *   <li>The seeds' cluster was restored from a backup, and this one's directory does not answer.
+ *       Names and addresses prove no more than that, since the restore may be a trial.
  *   <li>These seeds were never seen in this cluster. The data folder is a stray, or this server
  *       joined on the word of a wrong seed while the right ones were silent.
  * </ul>
@@ -251,14 +251,12 @@ public final class ClusterCheck {
             : Evidence.NONE;
       } else if (!isMember && isAmong(seed, roll.removed())) {
         return Evidence.NONE; // An address may have had several servers; only the last counts.
-      } else if (isMember && (isDirectoryTaken() || isSuccessor(seed, roll))) {
-        return isRestored ? Evidence.REPLACED : evidenceOfUnrelated(seed);
+      } else if (isMember && isDirectoryTaken()) {
+        return isRestored ? Evidence.REPLACED_UNLESS_DIRECTORY_ANSWERS : evidenceOfUnrelated(seed);
       } else if (answer == null && !isUnanswered && !mirror.isWhole()) {
         return Evidence.NONE;
       } else if (!isMember && !hasSeenSeeds()) {
         return Evidence.WRONG_CLUSTER; // It may be this server's list alone, so fence nobody.
-      } else if (isSuccessor(seed, roll)) {
-        return Evidence.REPLACED;
       }
       return isUnanswered && isRestored
           ? Evidence.REPLACED_UNLESS_DIRECTORY_ANSWERS
@@ -279,12 +277,6 @@ public final class ClusterCheck {
         return Evidence.WRONG_CLUSTER;
       }
       return clock.nanos() >= deadlineNanos ? Evidence.REPLACED : Evidence.NONE;
-    }
-
-    /** A working directory would have called its namesake back, had it not been cut off. */
-    private boolean isSuccessor(Address seed, Report.Roll roll) {
-      return reclamation.isRestored(seed)
-          && roll.members().stream().anyMatch(site -> site.server().equals(links.serverAt(seed)));
     }
 
     void ask() {

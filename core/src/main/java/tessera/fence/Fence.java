@@ -126,6 +126,9 @@ public final class Fence implements DirectoryMirror.Listener {
     if (request instanceof Command.Delete delete) {
       return !KeptCopyName.matches(delete.board());
     }
+    if (request instanceof BackupRequest.Probe || request instanceof BackupRequest.Succeed) {
+      return false; // They let a restored cluster that has given way replace its source after all.
+    }
     return request instanceof Request.Edit
         || request instanceof Request.ReadCut
         || request instanceof Request.CreateBoard

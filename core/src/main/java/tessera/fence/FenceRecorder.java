@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Standing;
 import tessera.base.Address;
+import tessera.base.ClusterId;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FenceRecord;
@@ -20,6 +21,9 @@ import tessera.runtime.Clock;
  * and must not fence its whole fleet on that ground. So does a member whose directory has worked
  * without it since before it was fenced. Any other member binds its directory, which would
  * otherwise take the clients back without a command.
+ *
+ * <p>A restored cluster that does not replace this one fences it only while the directory is
+ * silent. That fence binds nobody, since the restore may be a trial.
  */
 public final class FenceRecorder {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
@@ -81,6 +85,10 @@ public final class FenceRecorder {
   }
 
   private void onChecked(Health health) {
+    if (health != Health.SILENT) {
+      ClusterId own = mirror.directory().clusterId();
+      fence.forgetUnrecorded(it -> !it.rival().works() && !own.isKinOf(it.rival().cluster()));
+    }
     if (health == Health.SILENT || !fence.isMirrorCurrent()) {
       pause();
     } else if (health == Health.WORKS && fence.speaksForDirectory() && raisedNanos != Clock.NEVER) {

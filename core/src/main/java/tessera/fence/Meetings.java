@@ -1,5 +1,6 @@
 package tessera.fence;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Siblings;
 import tessera.api.Standing;
+import tessera.api.Succession;
 import tessera.base.Address;
 import tessera.base.ClusterId;
 import tessera.base.Metrics;
@@ -38,9 +40,9 @@ import tessera.runtime.Clock;
  * foreign hello starts a meeting, which is repeated for as long as the other server answers or
  * fences this one.
  *
- * <p>Only <em>kin</em> are ranked: directories that were recovered from one. Whether a restored
- * cluster has replaced this one is for the {@link ClusterCheck} to say, since a restore may also be
- * a drill beside a healthy fleet.
+ * <p>The verdict ranks <em>kin</em>: directories that were recovered from one. A restored cluster
+ * outranks the one that it {@linkplain Succession#follows follows} if the operator has said that it
+ * replaces it. Otherwise it may be a trial, and outranks only a directory that is silent.
  *
  * <p>Two servers meet through their first lanes. Any other lane meets only its own server's lanes.
  */
@@ -178,6 +180,45 @@ public final class Meetings implements ClusterCheck.Fencing {
         new Standing(seed.server(), seed.advertised(), ClusterId.of(seed.cluster()), isProven));
   }
 
+  /** Answers a {@link tessera.api.BackupRequest.Probe}. */
+  public void findUnfenced(List<Address> addresses, Consumer<Answer> done) {
+    long own = adoption.cluster().id();
+    var answers = new ArrayList<Answer>();
+    Consumer<Answer> onAnswer =
+        answer -> {
+          answers.add(answer);
+          if (answers.size() == addresses.size()) {
+            done.accept(
+                new Answer.Batch(answers.stream().filter(it -> isUnfenced(it, own)).toList()));
+          }
+        };
+    Consumer<Report.Introduction> callAll =
+        caller -> {
+          long deadlineNanos = clock.nanos() + CALL_NANOS;
+          addresses.forEach(
+              it -> calls.call(it, new Command.Meet(caller), deadlineNanos, onAnswer));
+        };
+    if (addresses.isEmpty()) {
+      done.accept(new Answer.Batch(List.of()));
+    } else if (own == 0) {
+      callAll.accept(introduction(false));
+    } else {
+      introduceTo(own, callAll);
+    }
+  }
+
+  private static boolean isUnfenced(Answer answer, long own) {
+    return answer instanceof Report.Introduction other
+        && other.standing().cluster().id() != 0
+        && other.standing().cluster().id() != own
+        && other.fencedBy().stream().noneMatch(it -> it.cluster().id() == own);
+  }
+
+  /** Meets whoever runs at an address. That may be kin, who must be told if the directory works. */
+  void seek(Address address) {
+    lanes.tell(0, first -> first.meetAnew(address, first.adoption.cluster().id()));
+  }
+
   /** Ranks servers that another server of this cluster has just met. */
   void onTold(List<Standing> rivals) {
     int lifts = fence.record().lifts();
@@ -247,10 +288,16 @@ public final class Meetings implements ClusterCheck.Fencing {
         });
   }
 
-  /** Only kin need to know whether the directory works, so others cause it no load. */
+  /** Only kin and clusters of one succession are told if the directory works, which is a load. */
   private void introduceTo(long cluster, Consumer<Report.Introduction> then) {
     if (isOfOwnLineage(cluster) && !strangers.contains(cluster)) {
       probe.check(health -> then.accept(introduction(worksFor(cluster, health))));
+    } else if (running().stream().anyMatch(it -> it.cluster().id() == cluster)) {
+      // Even a directory of one member is a reason for a trial restore to give way.
+      probe.check(
+          health ->
+              then.accept(
+                  introduction(worksFor(cluster, health == Health.ALONE ? Health.WORKS : health))));
     } else {
       then.accept(introduction(false));
     }
@@ -284,7 +331,50 @@ public final class Meetings implements ClusterCheck.Fencing {
     return new Report.Introduction(
         new Standing(self.server(), self.address(), adoption.cluster(), works),
         fence.rivals(),
-        uptime.millis());
+        uptime.millis(),
+        succession());
+  }
+
+  private @Nullable Succession succession() {
+    return fence.isMirrorCurrent() ? mirror.directory().succession() : null;
+  }
+
+  private boolean follows(Report.Introduction other) {
+    Succession own = succession();
+    return own != null
+        && own.follows(adoption.cluster(), other.standing().cluster(), other.succession());
+  }
+
+  /** A server whose copy of the directory has yet to arrive does not know where it stands. */
+  private boolean isFollowedBy(Report.Introduction other) {
+    Succession theirs = other.succession();
+    return theirs != null
+        && fence.isMirrorCurrent()
+        && theirs.follows(other.standing().cluster(), adoption.cluster(), succession());
+  }
+
+  /**
+   * Fences one of two clusters, of which one was restored after the other.
+   *
+   * @param hasYielded whether this side fences the other
+   */
+  private void rankSuccession(Report.Introduction other, boolean hasYielded) {
+    Standing theirs = other.standing();
+    if (follows(other)) {
+      if (!requireNonNull(succession()).replaces() && theirs.works() && !hasYielded) {
+        fence.raise(theirs);
+      }
+    } else if (requireNonNull(other.succession()).replaces()) {
+      fence.raise(theirs.working(true));
+    } else if (!hasYielded && !fences(theirs)) {
+      ClusterId own = adoption.cluster();
+      probe.check(
+          health -> {
+            if (health == Health.SILENT && own.equals(adoption.cluster())) {
+              fence.raise(theirs.working(false));
+            }
+          });
+    }
   }
 
   /** A meeting counts only if this server was not adopted, and nobody was struck off, meanwhile. */
@@ -299,8 +389,9 @@ public final class Meetings implements ClusterCheck.Fencing {
     List<Standing> ourServers =
         other.fencedBy().stream().filter(it -> it.cluster().id() == own.cluster().id()).toList();
     boolean isForeign = theirs.cluster().id() != 0 && theirs.cluster().id() != own.cluster().id();
-    boolean isKin = isForeign && own.cluster().generationsSharedWith(theirs.cluster()) > 0;
-    if (isKin || (isForeign && (!ourServers.isEmpty() || fences(theirs)))) {
+    boolean isKin = isForeign && own.cluster().isKinOf(theirs.cluster());
+    boolean isSuccession = isForeign && !isKin && (follows(other) || isFollowedBy(other));
+    if (isKin || isSuccession || (isForeign && (!ourServers.isEmpty() || fences(theirs)))) {
       met.put(theirs.address(), other);
       trim(met.keySet());
       timer.setWithin(PAUSE_NANOS);
@@ -315,6 +406,9 @@ public final class Meetings implements ClusterCheck.Fencing {
     } else if (isForeign) {
       strangers.add(theirs.cluster().id());
       trim(strangers);
+      if (isSuccession) {
+        rankSuccession(other, !ourServers.isEmpty());
+      }
     }
   }
 
@@ -396,6 +490,7 @@ public final class Meetings implements ClusterCheck.Fencing {
   }
 
   private String relationOf(Standing other) {
+    Report.Introduction latest = met.get(other.address());
     ClusterId own = adoption.cluster();
     if (own.descendsFrom(other.cluster())) {
       return "ancestor";
@@ -403,6 +498,8 @@ public final class Meetings implements ClusterCheck.Fencing {
       return "descendant";
     } else if (own.generationsSharedWith(other.cluster()) > 0) {
       return "rival";
+    } else if (latest != null && (follows(latest) || isFollowedBy(latest))) {
+      return follows(latest) ? "backup_source" : "restored";
     } else if (!isOfOwnLineage(other.cluster().id()) && !mirror.directory().isRestored()) {
       return "unrelated";
     }

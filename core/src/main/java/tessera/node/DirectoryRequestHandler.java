@@ -49,6 +49,7 @@ record DirectoryRequestHandler(
         || request instanceof Command
         || request instanceof BackupRequest.ListBoards
         || request instanceof BackupRequest.Retire
+        || request instanceof BackupRequest.Succeed
         || request instanceof BackupRequest.Enter;
   }
 
@@ -71,6 +72,8 @@ record DirectoryRequestHandler(
       backupHandler.list(list, deadlineNanos, answer);
     } else if (request instanceof BackupRequest.Enter enter) {
       backupHandler.enter(enter, deadlineNanos, answer);
+    } else if (request instanceof BackupRequest.Succeed succeed) {
+      backupHandler.succeed(succeed, deadlineNanos, answer);
     } else if (request instanceof BackupRequest.Retire retire) {
       backupHandler.retire(retire, deadlineNanos, answer);
     } else if (request instanceof Command.ListServers) {

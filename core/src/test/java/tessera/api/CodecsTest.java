@@ -131,6 +131,8 @@ class CodecsTest {
             new BackupRequest.Mark("north"),
             new BackupRequest.Trace("north"),
             new BackupRequest.ListServers(),
+            new BackupRequest.Probe(List.of(STANDING.address())),
+            new BackupRequest.Succeed(7, true, List.of(STANDING.address())),
             new BackupRequest.Tail("north", 40, 2),
             new BackupRequest.Enter(SPEC, -5),
             new BackupRequest.Enter(SPEC, -5, 70_000),

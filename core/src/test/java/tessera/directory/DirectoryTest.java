@@ -256,6 +256,7 @@ class DirectoryTest {
                 List.copyOf(directory.positions()),
                 List.copyOf(directory.boards()),
                 directory.deletedBoards().all(),
+                null,
                 null));
     List<DirectoryText> texts = Stream.generate(directory::toText).limit(20).toList();
 

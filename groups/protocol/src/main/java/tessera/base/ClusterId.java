@@ -104,6 +104,11 @@ public record ClusterId(long id, int generation, List<Long> ancestors) {
     return 0;
   }
 
+  /** Whether only recoveries have led to the two from one directory. */
+  public boolean isKinOf(ClusterId other) {
+    return generationsSharedWith(other) > 0;
+  }
+
   /** Returns a number below 2^39 that is as random as the id, and so differs between rivals. */
   public long seqOffset() {
     return (id & LOWER_HALF) << (OFFSET_BITS - Integer.SIZE);

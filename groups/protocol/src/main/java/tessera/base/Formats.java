@@ -115,6 +115,9 @@ public final class Formats {
   /** A board tells a backup its era and its tallies of moves, and a restore uploads those. */
   public static final int BACKUP_PROVENANCE = 13;
 
+  /** A restored directory records the cluster of its backup, and whether it replaces that. */
+  public static final int SUCCESSION = 13;
+
   /** A yes of {@code ok-to-stop} is made known to the directory's members. */
   public static final int STOP_CLAIMS = 12;
 

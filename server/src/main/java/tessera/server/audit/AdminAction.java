@@ -127,6 +127,9 @@ public record AdminAction(
       action = new AdminAction(subject, BACKUP, "", "");
     } else if (request instanceof BackupRequest.Retire retire) {
       action = new AdminAction(subject, "restore", "", "retired=" + retire.names().size());
+    } else if (request instanceof BackupRequest.Succeed succeed && succeed.replaces()) {
+      action =
+          new AdminAction(subject, "restore", "", "replaces=" + Long.toHexString(succeed.source()));
     } else if (request instanceof BackupRequest.Enter enter) {
       action = new AdminAction(subject, "restore", enter.board(), "");
     }

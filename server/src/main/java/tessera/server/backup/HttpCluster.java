@@ -37,7 +37,7 @@ import tessera.base.ServerId;
  * others if that fails. Callbacks run on the thread that calls {@link #await}.
  */
 public final class HttpCluster implements ClusterClient, AutoCloseable {
-  private static final String PATH = "/v1/archival?timeoutMs=3000&copies=true&cluster=";
+  private static final String PATH = "/v1/archival?timeoutMs=3000&copies=true";
   private static final int CONNECT_MILLIS = 2_000;
   private static final int READ_MILLIS = 5_000;
   private static final long FIRST_PAUSE_MILLIS = 10;
@@ -71,7 +71,8 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
   /**
    * Only {@code entrance} needs to be reachable from the operator's machine.
    *
-   * @param id the cluster's id. A server of any other cluster refuses every request
+   * @param id the cluster's id. A server of any other cluster refuses every request. If it is
+   *     empty, none does
    * @param patience how long one request is retried
    */
   public HttpCluster(
@@ -83,7 +84,7 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       Duration patience) {
     System.setProperty("http.maxConnections", Integer.toString(width));
     this.entrance = entrance;
-    this.path = PATH + id;
+    this.path = id.isEmpty() ? PATH : PATH + "&cluster=" + id;
     this.urls = urls;
     this.token = token;
     this.patience = patience;
@@ -187,6 +188,8 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
         || request instanceof BackupRequest.ReadHistory
         || request instanceof BackupRequest.ListServers
         || request instanceof BackupRequest.Trace
+        || request instanceof BackupRequest.Probe
+        || request instanceof BackupRequest.Succeed
         || request instanceof BackupRequest.LoadHistory;
   }
 

@@ -61,6 +61,11 @@ final class ArchiveOptions {
     }
   }
 
+  /** Returns a way to the server at {@code --url} alone, which need not be in a cluster yet. */
+  HttpCluster connectToEntrance(RemoteOptions remote) {
+    return new HttpCluster(remote.url(), "", Map.of(), remote.token(), 1, patience());
+  }
+
   HttpCluster connect(RemoteOptions remote) throws InterruptedException {
     if (width < 1 || width > MAX_WIDTH) {
       throw new StartupException("--parallel must be from 1 to " + MAX_WIDTH);

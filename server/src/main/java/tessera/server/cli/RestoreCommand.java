@@ -25,6 +25,7 @@ import tessera.base.ClusterId;
 import tessera.server.apps.AppLoader;
 import tessera.server.backup.BackupFile;
 import tessera.server.backup.HttpCluster;
+import tessera.server.backup.OldServers;
 import tessera.server.runtime.StartupException;
 
 @Command(
@@ -49,6 +50,14 @@ final class RestoreCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Waits until so many have joined; else until none has for 2 s.")
   int servers;
+
+  // This makes the new cluster outrank the old one, now and whenever they meet. It is off because
+  // the old one may be live, and the restore a trial or a mistake. Turn it on for every restore
+  // whose cluster is to serve the old one's clients. See journal/decisions/replacing-a-cluster.md.
+  @Option(
+      names = "--replace",
+      description = "Fences the old cluster's servers, now and whenever they return.")
+  boolean replaces;
 
   // This keeps each seq as it was, instead of a jump to 16 digits. It is off because the numbers
   // beyond the backup are then given again, and an old watcher would apply new edits to the wrong
@@ -79,6 +88,12 @@ final class RestoreCommand implements Callable<Integer> {
     try (BackupFile backup = BackupFile.open(file)) {
       BackupArchive archive = select(backup.archive(AppLoader.with(appJars)));
       Restore.Rehearsal rehearsal = Restore.rehearse(archive);
+      var old = new OldServers(archive.manifest());
+      if (!replaces) {
+        try (HttpCluster entrance = options.connectToEntrance(remote)) {
+          old.requireSilent(entrance);
+        }
+      }
       int lineage = ClusterId.lineageOf(archive.manifest().cluster());
       String begin = "/v1/init?restore=" + lineage;
       options
@@ -88,6 +103,9 @@ final class RestoreCommand implements Callable<Integer> {
               () -> keepsSeqs ? begin : begin + "&clock=" + System.currentTimeMillis(),
               "",
               Duration.ZERO);
+      try (HttpCluster entrance = options.connectToEntrance(remote)) {
+        old.succeed(entrance, replaces, options.patience());
+      }
       awaitServers();
       report(restore(rehearsal, idOf(backup.id(), leftOut)), archive.manifest());
       return 0;
@@ -155,7 +173,13 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   private void report(Restore.Summary summary, BackupManifest manifest) {
-    var lines = new ArrayList<>(List.of("Restored " + summary.boards() + " boards."));
+    var lines =
+        new ArrayList<>(
+            List.of(
+                "Restored "
+                    + summary.boards()
+                    + " boards."
+                    + BackupCommand.describeWrittenOff(manifest)));
     if (summary.shrunk() > 0) {
       lines.add(summary.shrunk() + " have fewer replicas than before, for want of servers.");
     }
@@ -173,6 +197,10 @@ final class RestoreCommand implements Callable<Integer> {
     }
     if (!leftOut.isEmpty()) {
       lines.add("Left out, with their names retired: " + String.join(", ", leftOut) + ".");
+    }
+    if (!replaces) {
+      lines.add(
+          "Should the old cluster return, this one is fenced. Repeat this with --replace to fence the old one instead.");
     }
     if (keepsSeqs) {
       lines.add("Restart the old cluster's clients: the seqs that they know may be given again.");

@@ -164,6 +164,34 @@ class BackupRestoreTest {
     }
   }
 
+  @Test
+  void aRestoreIsRefusedBesideTheOldServersUnlessItReplacesThem(@TempDir Path dir)
+      throws Exception {
+    String file = dir.resolve("fleet.backup").toString();
+    try (var old = new ProcessCluster(Files.createDirectory(dir.resolve("old")), 3);
+        var fresh =
+            new ProcessCluster(
+                Files.createDirectory(dir.resolve("new")), 3, Files.readString(old.secret))) {
+      old.found();
+      Http http = old.server("s2").http;
+      assertThat(http.insist("PUT", "/v1/boards/b0", SETTINGS).code()).isIn(200, 201);
+      succeed(run(old, "backup", file));
+      for (ProcessCluster.Server server : fresh.servers) {
+        server.start();
+      }
+
+      LaunchedProcess refused = run(fresh, "restore", file, "--servers=3");
+      assertThat(refused.exitCode()).isOne();
+      assertThat(refused.err()).contains("nothing was restored", "still runs on s1", "--replace");
+      assertThat(http.insist("GET", "/v1/boards/b0", "").code()).isEqualTo(200);
+
+      succeed(run(fresh, "restore", file, "--servers=3", "--replace"));
+      assertThat(http.send("GET", "/v1/boards/b0", "").field("message")).contains("fenced");
+      assertThat(fresh.server("s2").http.insist("GET", "/v1/boards/b0", "").code()).isEqualTo(200);
+      succeed(run(fresh, "restore", file, "--servers=3"));
+    }
+  }
+
   private static String historiesOn(Http http) throws Exception {
     var pages = new StringBuilder();
     for (int board = 0; board < BOARDS; board++) {

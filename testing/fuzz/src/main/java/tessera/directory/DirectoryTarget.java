@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import tessera.api.Standing;
+import tessera.api.Succession;
 import tessera.app.App;
 import tessera.app.BadInputException;
 import tessera.app.State;
@@ -57,7 +58,8 @@ public final class DirectoryTarget implements Target {
                             new ServerId("s9"), new Address("h", 1), ClusterId.of(8), true))),
                 null,
                 11,
-                true),
+                true,
+                new Succession(6, true, 5)),
             List.of("json"),
             List.copyOf(state.positions()),
             List.of(new DirectoryExcerpt.Orphan(new GroupId(2), true)),

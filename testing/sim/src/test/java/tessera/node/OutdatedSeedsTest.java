@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -119,6 +120,7 @@ final class OutdatedSeedsTest {
     machines.cutOff(1, 2, 3);
     machines.startEmpty(SEEDS, 1, 2, 3);
     assertThat(beginRestore()).isEqualTo(FOUNDED);
+    machines.get(1).ask(new BackupRequest.Succeed(machines.get(4).cluster(), true, List.of()));
 
     machines.heal();
 

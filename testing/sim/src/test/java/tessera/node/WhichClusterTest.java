@@ -172,6 +172,7 @@ final class WhichClusterTest {
     machines.cutOff(4, 5, 6);
     machines.startEmpty(SEEDS, 1, 2, 3);
     assertThat(beginRestore()).isEqualTo(FOUNDED);
+    replaceIf(holdTheDirectory);
 
     machines.heal();
     machines.runSeconds(5);
@@ -261,6 +262,7 @@ final class WhichClusterTest {
     machines.cutOff(4, 5, 6);
     machines.startEmpty(SEEDS, 1, 2, 3);
     assertThat(beginRestore()).isEqualTo(FOUNDED);
+    replaceIf(true);
     machines.heal();
     machines.runSeconds(10);
 
@@ -551,6 +553,7 @@ final class WhichClusterTest {
       machines.get(1).init();
     }
     machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, 0));
+    replaceIf(holdTheDirectory);
     machines.get(1).ask(new Request.FoundCluster(END_RESTORE, 0));
 
     machines.heal();
@@ -795,11 +798,7 @@ final class WhichClusterTest {
     assertRejoined(1);
   }
 
-  /** A real restore sends the same requests and must fence, so a fix has to mark the trial. */
   @Test
-  @ExpectedToFail(
-      value = "nothing tells a trial from a real restore",
-      withExceptions = Violation.class)
   void aTrialRestoreOnDrainedSeedsLeavesTheLiveClusterServing() {
     foundSix();
     moveDirectoryOffSeeds(false);
@@ -813,6 +812,7 @@ final class WhichClusterTest {
 
     Answer edit = machines.get(4).book("north", "live");
     Violation.require(edit instanceof Answer.Confirmed, "a healthy cluster serves", "%s", edit);
+    assertThat(SEEDS).allMatch(number -> machines.get(number).isFenced());
   }
 
   /** The seed s1 and two new servers take each other for the seeds, and hear no other server. */
@@ -853,6 +853,14 @@ final class WhichClusterTest {
   private Answer beginRestore() {
     int lineage = ClusterId.lineageOf(machines.get(5).cluster());
     return machines.get(1).ask(new Request.FoundCluster(BEGIN_RESTORE, lineage));
+  }
+
+  /** Only an operator's word fences a cluster whose directory works. */
+  private void replaceIf(boolean isNeeded) {
+    if (isNeeded) {
+      var replace = new BackupRequest.Succeed(machines.get(5).cluster(), true, List.of());
+      assertThat(machines.get(1).ask(replace)).isEqualTo(FOUNDED);
+    }
   }
 
   private void assertRejoined(int... numbers) {

@@ -87,6 +87,8 @@ public final class CommandParser {
       if (request instanceof BackupRequest.Retire retire) {
         retire.names().forEach(RequestValidator::boardId);
       } else if (!(request instanceof BackupRequest.ListBoards
+          || request instanceof BackupRequest.Probe
+          || request instanceof BackupRequest.Succeed
           || request instanceof BackupRequest.ListServers)) {
         RequestValidator.boardId(request.board());
       }

@@ -1,0 +1,245 @@
+package tessera.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.api.Request.FoundCluster.Step.BEGIN_RESTORE;
+import static tessera.api.Request.FoundCluster.Step.END_RESTORE;
+import static tessera.node.Machines.name;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
+import tessera.base.Address;
+import tessera.base.ClusterId;
+
+/** Tests that at most one cluster serves once a restored one can reach the source of its backup. */
+final class SuccessionTest {
+  private static final List<Integer> SEEDS = List.of(1, 2, 3);
+  private static final List<Integer> HOLDERS = List.of(4, 5, 6);
+  private static final List<Integer> OLD = List.of(1, 2, 3, 4, 5, 6);
+  private static final List<Integer> NEW = List.of(11, 12, 13);
+  private static final List<Integer> THIRD = List.of(21, 22, 23);
+  private static final List<Address> ADDRESSES = OLD.stream().map(Machines::address).toList();
+  private static final Answer FOUNDED = new Answer.Created(true);
+
+  private final Machines machines = new Machines();
+  private final long source = foundOld();
+
+  @Test
+  void anEmptyServerFindsTheOldOnesThatRunAndLeavesThemAlone() {
+    machines.get(6).kill();
+    NEW.forEach(number -> machines.startNamesake(NEW, number, number - 10));
+
+    assertThat(unfencedAsSeenBy(11)).hasSize(5);
+
+    machines.runSeconds(10);
+    assertThat(machines.get(11).cluster()).isZero();
+    assertServes(4);
+  }
+
+  @Test
+  void theOldServersDoNotCountOnceTheyAreWiped() {
+    machines.startEmpty(SEEDS, 1, 2, 3, 4, 5, 6);
+
+    assertThat(unfencedAsSeenBy(1)).isEmpty();
+  }
+
+  @Test
+  void aReplacementFencesThemAtOnce() {
+    restoreOn(NEW, true, false);
+
+    assertThat(unfencedAsSeenBy(11)).isEmpty();
+    assertFenced(OLD);
+    assertServes(11);
+  }
+
+  /** No server can tell a partition from a loss, so this is as far as that harm goes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bothConfirmOnlyUntilSecondsAfterTheHealAndNoEditIsLost(boolean hasTheOldNames) {
+    machines.cutOff(11, 12, 13);
+    restoreOn(NEW, true, hasTheOldNames);
+    machines.restart(11, 12, 13);
+    machines.runSeconds(60);
+    assertThat(machines.get(4).book("north", "cut-off")).isInstanceOf(Answer.Confirmed.class);
+    assertServes(11);
+
+    machines.heal();
+    machines.runSeconds(10);
+
+    assertFenced(OLD);
+    assertServes(11);
+    var kept = (Answer.Found) machines.get(5).ask(new Request.Read("north", OptionalLong.of(1)));
+    assertThat(new String(kept.snapshot().stateJson(), UTF_8)).contains("cut-off");
+    assertThat(((Report.Fleet) machines.get(11).ask(new Command.Status())).unadopted())
+        .isNotEmpty()
+        .allMatch(it -> it.fenced() && it.relation().equals("backup_source"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTrialGivesWayUntilItIsToldToReplace(boolean hasTheOldNames) {
+    machines.cutOff(11, 12, 13);
+    restoreOn(NEW, false, hasTheOldNames);
+    machines.heal();
+    machines.runSeconds(10);
+    assertFenced(NEW);
+    assertServes(4);
+
+    assertThat(machines.get(12).ask(new BackupRequest.Succeed(source, true, ADDRESSES)))
+        .isEqualTo(FOUNDED);
+    machines.runSeconds(10);
+
+    assertFenced(OLD);
+    assertServes(11);
+  }
+
+  @Test
+  void theLiveClusterKeepsTheEditsOfATrialThatItAdopts() {
+    machines.cutOff(11, 12, 13);
+    restoreOn(NEW, false, false);
+    machines.get(11).book("north", "trial");
+    machines.heal();
+    machines.runSeconds(10);
+
+    var adopt = new Command.AdoptServers(NEW.stream().map(Machines::name).toList(), true, true);
+    assertThat(machines.get(1).ask(adopt)).isInstanceOf(Report.Adoption.class);
+
+    machines.awaitReady(11, 12, 13);
+    machines.runSeconds(10);
+    assertServes(4);
+    assertThat(((Report.Fleet) machines.get(1).ask(new Command.Status())).keptCopies())
+        .isNotEmpty();
+  }
+
+  @Test
+  void aTrialDoesNotFenceAClusterThatStartsOneServerAtATime() {
+    OLD.forEach(number -> machines.get(number).kill());
+    restoreOn(NEW, false, false);
+
+    for (int number : List.of(4, 5, 1, 6, 2, 3)) {
+      machines.restart(number);
+      machines.runSeconds(10);
+    }
+
+    assertFenced(NEW);
+    assertThat(OLD).noneMatch(number -> machines.get(number).isFenced());
+    assertServes(4);
+  }
+
+  @Test
+  void survivorsWithoutADirectoryGiveWayToAnyRestore() {
+    SEEDS.forEach(number -> machines.get(number).kill());
+    machines.cutOff(11, 12, 13);
+    restoreOn(NEW, false, false);
+
+    machines.heal();
+    machines.runSeconds(15);
+
+    assertFenced(HOLDERS);
+    assertServes(11);
+  }
+
+  @Test
+  void aReplacementAlsoFencesTheSourceAfterItsDirectoryWasRecovered() {
+    List.of(2, 3).forEach(number -> machines.get(number).kill());
+    machines.runSeconds(10);
+    var loss = new Command.AcceptLoss(List.of(name(2), name(3)), ".directory", true);
+    assertThat(machines.get(1).ask(loss)).isInstanceOf(Report.class);
+    machines.runSeconds(20);
+
+    restoreOn(NEW, true, false);
+    machines.runSeconds(10);
+
+    assertFenced(HOLDERS);
+  }
+
+  @Test
+  void aReplacementGivesWayToItsOwnSuccessorAtTheOldAddresses() {
+    OLD.forEach(number -> machines.get(number).kill());
+    restoreOn(NEW, true, false);
+    long second = machines.get(11).cluster();
+
+    restore(SEEDS, new BackupRequest.Succeed(second, true, List.of(Machines.address(11))), false);
+    machines.runSeconds(10);
+
+    assertFenced(NEW);
+    assertServes(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondRestoreOfOneFileRanksTheFirstAsItsSource(boolean replaces) {
+    OLD.forEach(number -> machines.get(number).kill());
+    restoreOn(SEEDS, true, false);
+    machines.runSeconds(5);
+    machines.cutOff(21, 22, 23);
+    restoreOn(THIRD, replaces, false);
+
+    machines.heal();
+    machines.runSeconds(15);
+
+    assertFenced(replaces ? SEEDS : THIRD);
+    assertServes(replaces ? 21 : 1);
+  }
+
+  @Test
+  void aClusterThatWasNotRestoredFromTheBackupReplacesNobody() {
+    machines.startEmpty(NEW, 11, 12, 13);
+    machines.get(11).init();
+
+    assertThat(machines.get(11).ask(new BackupRequest.Succeed(source, true, ADDRESSES)))
+        .isEqualTo(new Answer.Created(false));
+
+    machines.runSeconds(10);
+    assertServes(4);
+  }
+
+  private long foundOld() {
+    machines.startEmpty(SEEDS, 1, 2, 3, 4, 5, 6);
+    assertThat(machines.get(1).init()).isEqualTo(FOUNDED);
+    machines.awaitReady(1, 2, 3, 4, 5, 6);
+    assertThat(machines.get(4).create("north", 4, 5, 6)).isEqualTo(FOUNDED);
+    machines.runSeconds(2);
+    return machines.get(1).cluster();
+  }
+
+  private void restoreOn(List<Integer> seeds, boolean replaces, boolean hasTheOldNames) {
+    restore(seeds, new BackupRequest.Succeed(source, replaces, ADDRESSES), hasTheOldNames);
+  }
+
+  private void restore(List<Integer> seeds, BackupRequest.Succeed step, boolean hasTheOldNames) {
+    int[] names = seeds.stream().mapToInt(it -> hasTheOldNames ? it % 10 : it).toArray();
+    for (int i = 0; i < names.length; i++) {
+      machines.startNamesake(seeds, seeds.get(i), names[i]);
+    }
+    Machines.Machine first = machines.get(seeds.get(0));
+    assertThat(first.ask(new Request.FoundCluster(BEGIN_RESTORE, ClusterId.lineageOf(source))))
+        .isEqualTo(FOUNDED);
+    assertThat(first.ask(step)).isEqualTo(FOUNDED);
+    first.ask(new Request.FoundCluster(END_RESTORE, 0));
+    assertThat(first.create("north", names)).isEqualTo(FOUNDED);
+  }
+
+  private List<Answer> unfencedAsSeenBy(int number) {
+    return ((Answer.Batch) machines.get(number).ask(new BackupRequest.Probe(ADDRESSES))).answers();
+  }
+
+  private void assertServes(int number) {
+    assertThat(machines.get(number).read("north")).isInstanceOf(Answer.Found.class);
+  }
+
+  private void assertFenced(List<Integer> numbers) {
+    for (int number : numbers) {
+      assertThat(machines.get(number).isFenced()).as("whether s%d is fenced", number).isTrue();
+      assertThat(machines.get(number).book("north", "late")).isInstanceOf(Answer.Refused.class);
+    }
+  }
+}
