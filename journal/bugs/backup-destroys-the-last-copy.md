@@ -35,5 +35,5 @@ A file of another cluster, or with a kept copy that is gone, stays until the ope
 
 ## What is left
 
-A restore does not notice history that small disks cut afterwards.
+A restore ends by reading each history's first and last edit, so it cannot report what small disks cut later.
 This rule saw a loss only in the history, so [it has been replaced](../decisions/deleting-backups.md).

@@ -83,7 +83,6 @@ These come from reading or from one or two runs, and are not confirmed.
 - In a library group of two, a member with a corrupted state went on delivering for 30 s before it was rebuilt.
 - `intend` on a member that already has the change may cancel another pending intention.
 - A tab with a narrower token of the same subject may adopt stored edits, get `forbidden`, and drop them.
-- A restore may report no lack of history if its first replicas are lost in turn, or if small disks cut it.
 - One run confirmed nothing for 50 s while its disks were full.
 - A neighbour whose directory lags may clear a drain too early. A new disk that is started twice may wait for any stuck copy in the fleet.
 - A recovery of the directory skips unopened replicas, so a board that no mirror lists may be 404 until it is opened.

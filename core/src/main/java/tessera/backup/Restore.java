@@ -257,16 +257,11 @@ public final class Restore {
     var image =
         new RestoreImage(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged(), era);
     String name = board.spec().name();
-    send(name, image.toBytes(), 0, () -> sendHistory(name, next));
-  }
-
-  private void sendHistory(String board, Runnable next) {
-    Consumer<Boolean> onSent =
-        isTaken -> {
-          withoutHistory += isTaken && archive.manifest().historyOf(board).isWhole() ? 0 : 1;
-          next.run();
-        };
-    new HistoryRestore(cluster, archive, board, origin, onSent).sendFrom(0);
+    send(
+        name,
+        image.toBytes(),
+        0,
+        () -> new HistoryRestore(cluster, archive, name, origin, next).sendFrom(0));
   }
 
   private void send(String board, byte[] image, int offset, Runnable next) {
@@ -303,6 +298,28 @@ public final class Restore {
                   } else {
                     next.run(); // An admin may have changed the retention since.
                   }
+                }),
+        this::checkHistories);
+  }
+
+  private void checkHistories() {
+    List<String> whole =
+        boards().stream()
+            .map(board -> board.spec().name())
+            .filter(name -> archive.manifest().historyOf(name).isWhole())
+            .toList();
+    withoutHistory = boards().size() - whole.size();
+    BoundedTaskRunner.run(
+        whole,
+        width,
+        (name, next) ->
+            HistoryRestore.check(
+                cluster,
+                archive,
+                name,
+                hasBothEnds -> {
+                  withoutHistory += hasBothEnds ? 0 : 1;
+                  next.run();
                 }),
         () ->
             done.accept(

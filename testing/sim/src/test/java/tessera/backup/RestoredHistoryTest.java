@@ -109,6 +109,29 @@ final class RestoredHistoryTest {
     assertThat(historyAfter(EDITS / 2)).hasSize(EDITS / 2);
   }
 
+  @Test
+  void aRestoreSaysSoIfSmallDisksHaveCutTheHistoryByItsEnd() {
+    BackupArchive archive = backUp(UnaryOperator.identity());
+    found(3);
+    var openings = new ArrayList<Runnable>();
+    ClusterClient slow =
+        (request, then) ->
+            askAsCommand(
+                request,
+                request instanceof BackupRequest.Open
+                    ? answer -> openings.add(() -> then.accept(answer))
+                    : then);
+    var done = new ArrayList<Restore.Summary>();
+    new Restore(slow, archive, 1, seqBeyond(archive), 2, done::add).start();
+    fleet.runUntil(() -> !openings.isEmpty());
+
+    fleet.serverIds().forEach(server -> cutHistory(server, 50));
+    openings.forEach(Runnable::run);
+    fleet.runUntil(() -> !done.isEmpty());
+
+    assertThat(done.get(0).withoutHistory()).isOne();
+  }
+
   private void cutHistory(ServerId server, int percent) {
     fleet.runFor(Duration.ofSeconds(30));
     var folder = fleet.server(server).disk().archive();
