@@ -181,8 +181,10 @@ public final class Meetings implements ClusterCheck.Fencing {
   }
 
   /** Answers a {@link tessera.api.BackupRequest.Probe}. */
-  public void findUnfenced(List<Address> addresses, Consumer<Answer> done) {
+  public void findUnfenced(List<Address> addresses, long deadlineNanos, Consumer<Answer> done) {
     long own = adoption.cluster().id();
+    // The calls to dead servers must end before the request's own time has.
+    long callsEndNanos = Math.min(clock.nanos() + CALL_NANOS, deadlineNanos - PAUSE_NANOS / 2);
     var answers = new ArrayList<Answer>();
     Consumer<Answer> onAnswer =
         answer -> {
@@ -193,11 +195,9 @@ public final class Meetings implements ClusterCheck.Fencing {
           }
         };
     Consumer<Report.Introduction> callAll =
-        caller -> {
-          long deadlineNanos = clock.nanos() + CALL_NANOS;
-          addresses.forEach(
-              it -> calls.call(it, new Command.Meet(caller), deadlineNanos, onAnswer));
-        };
+        caller ->
+            addresses.forEach(
+                it -> calls.call(it, new Command.Meet(caller), callsEndNanos, onAnswer));
     if (addresses.isEmpty()) {
       done.accept(new Answer.Batch(List.of()));
     } else if (own == 0) {
