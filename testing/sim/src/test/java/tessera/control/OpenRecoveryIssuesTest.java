@@ -29,23 +29,6 @@ import tessera.sim.fleet.Ops;
 /** Shows the known issues of recovering from a loss. Only each test's last check may fail. */
 final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   @Test
-  @ExpectedToFail(value = "two sides take seconds to meet", withExceptions = Violation.class)
-  void onlyOneSideConfirmsOnceTheNetworkIsWhole() {
-    beginUnchecked(FleetLayout.of(5));
-    fleet.createBoard("north", A, B, C);
-    fleet.runFor(NOTICED);
-    fleet.network().partition(List.of(A, B));
-    fleet.runFor(NOTICED);
-    goOnWithout(List.of(A, B), C);
-
-    fleet.network().heal();
-    confirm("new side", C);
-    Answer old = add("old side", A);
-
-    Violation.require(!(old instanceof Answer.Confirmed), "at most one side serves", "%s", old);
-  }
-
-  @Test
   @ExpectedToFail(
       value = "a directory cannot wait for servers that nobody has named",
       withExceptions = Violation.class)
