@@ -292,7 +292,8 @@ public final class Meetings implements ClusterCheck.Fencing {
   private void introduceTo(long cluster, Consumer<Report.Introduction> then) {
     if (isOfOwnLineage(cluster) && !strangers.contains(cluster)) {
       probe.check(health -> then.accept(introduction(worksFor(cluster, health))));
-    } else if (running().stream().anyMatch(it -> it.cluster().id() == cluster)) {
+    } else if (met.values().stream()
+        .anyMatch(it -> it.standing().cluster().id() == cluster && isInSuccession(it))) {
       // Even a directory of one member is a reason for a trial restore to give way.
       probe.check(
           health ->
@@ -337,6 +338,11 @@ public final class Meetings implements ClusterCheck.Fencing {
 
   private @Nullable Succession succession() {
     return fence.isMirrorCurrent() ? mirror.directory().succession() : null;
+  }
+
+  private boolean isInSuccession(Report.Introduction other) {
+    return !adoption.cluster().isKinOf(other.standing().cluster())
+        && (follows(other) || isFollowedBy(other));
   }
 
   private boolean follows(Report.Introduction other) {
@@ -390,7 +396,7 @@ public final class Meetings implements ClusterCheck.Fencing {
         other.fencedBy().stream().filter(it -> it.cluster().id() == own.cluster().id()).toList();
     boolean isForeign = theirs.cluster().id() != 0 && theirs.cluster().id() != own.cluster().id();
     boolean isKin = isForeign && own.cluster().isKinOf(theirs.cluster());
-    boolean isSuccession = isForeign && !isKin && (follows(other) || isFollowedBy(other));
+    boolean isSuccession = isForeign && isInSuccession(other);
     if (isKin || isSuccession || (isForeign && (!ourServers.isEmpty() || fences(theirs)))) {
       met.put(theirs.address(), other);
       trim(met.keySet());
@@ -498,7 +504,7 @@ public final class Meetings implements ClusterCheck.Fencing {
       return "descendant";
     } else if (own.generationsSharedWith(other.cluster()) > 0) {
       return "rival";
-    } else if (latest != null && (follows(latest) || isFollowedBy(latest))) {
+    } else if (latest != null && isInSuccession(latest)) {
       return follows(latest) ? "backup_source" : "restored";
     } else if (!isOfOwnLineage(other.cluster().id()) && !mirror.directory().isRestored()) {
       return "unrelated";
