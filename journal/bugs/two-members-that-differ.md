@@ -15,9 +15,11 @@ A vote of one against one has no majority, and nothing else could end the doubt.
 After 30 s in doubt, each member computes its state again from its own checkpoint and log (`LocalReplay`). The checkpoints were confirmed, so the results are independent,
 and the next comparison finds them equal. No quorum rule changes.
 
+A program on the library that ignored that status went on multicasting, and its corrupt state was given messages for the whole 30 s. Delivery cannot simply stop, since the votes travel in the same order. So the first replay now comes at once if no absent member could decide the vote, as in a group of two, or if messages still arrive while that member is down. `hasRoom` is false during the doubt.
+
 ## Test
 
-`DisputeWithoutAThirdTest`. The long dispute in `OrderingTest` now needs a state that goes wrong again after each replay.
+`DisputeWithoutAThirdTest`, and `GrownGroupTest` for the library. The long dispute in `OrderingTest` now needs a state that goes wrong again after each replay.
 
 ## Cost
 

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.base.Address;
 import tessera.base.Build;
 import tessera.base.Formats;
@@ -288,6 +290,61 @@ final class GrownGroupTest {
     runSeconds(10);
 
     assertThat(stuck.group().hasRoom()).isTrue();
+  }
+
+  /** The program ignores the group's status, and no third member says which state is right. */
+  @ParameterizedTest
+  @CsvSource({"2, a", "2, b", "3, a", "3, b"})
+  void aCorruptStateIsGivenOnlyTheMessagesThatRevealIt(int size, String name) {
+    Program corrupt = corruptOneOfTwo(size, name);
+    int onCorruptState = 0;
+
+    for (int i = 0; i < 100; i++) {
+      onCorruptState += corrupt.text.startsWith("bad") ? 1 : 0;
+      corrupt.group().multicast(".".getBytes(UTF_8));
+      runFor(MILLISECONDS.toNanos(200));
+    }
+
+    assertThat(onCorruptState).isBetween(1, 3);
+    for (String member : List.of("a", "b")) {
+      Program program = requireNonNull(running.get(member));
+      assertThat(program.group().status()).isEqualTo(Group.Status.MEMBER);
+      assertThat(program.text).startsWith("good" + ".".repeat(95)).isEqualTo(corrupt.text);
+    }
+  }
+
+  @Test
+  void aGroupOfTwoThatDiffersWaitsForNoThirdMember() {
+    Program corrupt = corruptOneOfTwo(2, "b");
+
+    corrupt.group().multicast(".".getBytes(UTF_8));
+    runSeconds(3);
+
+    assertThat(corrupt.text).isEqualTo("good.");
+    assertThat(corrupt.group().status()).isEqualTo(Group.Status.MEMBER);
+  }
+
+  @Test
+  void aMemberInDoubtHasNoRoom() {
+    Program corrupt = corruptOneOfTwo(3, "b");
+
+    corrupt.group().multicast(".".getBytes(UTF_8));
+    runSeconds(3);
+
+    assertThat(corrupt.group().status()).isEqualTo(Group.Status.DIVERGED);
+    assertThat(corrupt.group().hasRoom()).isFalse();
+  }
+
+  private Program corruptOneOfTwo(int rosterSize, String name) {
+    founders = ALL.subList(0, rosterSize);
+    ALL.forEach(server -> start(server.name()));
+    runSeconds(5);
+    cutOff = "c";
+    Program corrupt = requireNonNull(running.get(name));
+    corrupt.group().multicast("good".getBytes(UTF_8));
+    runSeconds(10);
+    corrupt.text = "bad";
+    return corrupt;
   }
 
   /** Multicasts enough to make memory tight, as many groups together would. */

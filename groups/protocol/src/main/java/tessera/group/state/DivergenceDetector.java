@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -115,6 +116,26 @@ public final class DivergenceDetector {
 
   boolean isDisputed() {
     return finding == Finding.IN_DOUBT;
+  }
+
+  /**
+   * Returns whether the latest comparison can find no majority. A member that seems to be down may
+   * yet return and decide it, but is not waited for while messages reach the doubtful state.
+   */
+  boolean isStalemate() {
+    boolean isInUse = changedPosition > comparisonPosition;
+    return isDisputed()
+        && comparisonPosition != 0
+        && Set.copyOf(votes.values()).size() > 1
+        && votes.values().stream().noneMatch(digest -> mayWin(digest, isInUse));
+  }
+
+  private boolean mayWin(long digest, boolean ignoresSuspects) {
+    return peers.isMajority(
+        peer ->
+            votes.containsKey(peer.server())
+                ? Objects.equals(votes.get(peer.server()), digest)
+                : !(ignoresSuspects && peer.isSuspected()));
   }
 
   public boolean hasDiverged() {

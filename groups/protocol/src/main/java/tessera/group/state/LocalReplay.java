@@ -30,7 +30,8 @@ public final class LocalReplay {
 
   /**
    * How long a replica whose state may well be right waits for a majority. That is long enough for
-   * the member that can decide to restart.
+   * the member that can decide to restart. A {@linkplain DivergenceDetector#isStalemate stalemate}
+   * ends the first such wait.
    */
   private static final long DISPUTED_NANOS = SECONDS.toNanos(30);
 
@@ -75,7 +76,8 @@ public final class LocalReplay {
       hadDiverged = divergenceDetector.hasDiverged();
     }
     long waitNanos = hadDiverged ? DIVERGED_NANOS : DISPUTED_NANOS;
-    if (trigger.isPast(sinceNanos + (waitNanos << Math.min(replays, MAX_DOUBLINGS)))) {
+    if ((replays == 0 && divergenceDetector.isStalemate())
+        || trigger.isPast(sinceNanos + (waitNanos << Math.min(replays, MAX_DOUBLINGS)))) {
       replays++;
       sinceNanos = Clock.NEVER;
       replay();
