@@ -23,4 +23,4 @@ Such a board is written and rebuilt twice at a loss. An app that stores `seq` fo
 
 ## What is left
 
-An edit keeps its former number if a later one or a held part mentions it, since that one must still apply. So does one that is already part of the log's base. Nor can the server keep out [an edit that names a lost version](survivors-tail-names-a-lost-version.md), because only the app knows which numbers are versions.
+`accept-loss` now [refuses such boards](../decisions/undeclared-versions.md) without an option. With it, this remains. An edit keeps its former number if a later one or a held part mentions it, since that one must still apply. So does one that is already part of the log's base. Nor can the server keep out [an edit that names a lost version](survivors-tail-names-a-lost-version.md), because only the app knows which numbers are versions.

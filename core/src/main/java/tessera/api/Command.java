@@ -75,8 +75,16 @@ public sealed interface Command extends Request {
   /**
    * The operator asserts that these servers' disks are lost, for boards that lack a majority. With
    * no servers, it applies only to boards whose last era has not begun.
+   *
+   * @param allowsUnsafeVersions whether it includes boards whose apps cannot renew their versions
    */
-  record AcceptLoss(List<ServerId> lost, String board, boolean isConfirmed) implements Command {}
+  record AcceptLoss(
+      List<ServerId> lost, String board, boolean isConfirmed, boolean allowsUnsafeVersions)
+      implements Command {
+    public AcceptLoss(List<ServerId> lost, String board, boolean isConfirmed) {
+      this(lost, board, isConfirmed, false);
+    }
+  }
 
   /**
    * Takes servers that follow another directory into this one. The answer is a {@link

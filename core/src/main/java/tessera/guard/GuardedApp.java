@@ -21,16 +21,24 @@ public final class GuardedApp implements App {
 
   private final App app;
   private final String name;
+  private final boolean mayHaveUndeclaredVersions;
 
   /** Wraps an app whose allocations are not counted, as in a simulation. */
   public GuardedApp(App app, String version) {
-    this(app, version, () -> 0);
+    this(app, version, () -> 0, false);
   }
 
   /** Wraps an app, given what tells how many bytes the calling thread has allocated so far. */
-  public GuardedApp(App app, String version, LongSupplier allocatedBytes) {
+  public GuardedApp(
+      App app, String version, LongSupplier allocatedBytes, boolean mayHaveUndeclaredVersions) {
+    this.mayHaveUndeclaredVersions = mayHaveUndeclaredVersions;
     this.app = new CopyingApp(app, allocatedBytes);
     this.name = app.name() + VERSION_MARK + version;
+  }
+
+  /** Whether a state that is no {@link tessera.app.VersionedState} may keep {@code seq}. */
+  public boolean mayHaveUndeclaredVersions() {
+    return mayHaveUndeclaredVersions;
   }
 
   /** Returns the name that the app gives itself, which nothing has checked yet. */

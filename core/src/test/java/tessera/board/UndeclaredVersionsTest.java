@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.base.Formats;
 
 /** Tests what an accepted loss does to the versions of an app that has not declared them. */
+@ParameterizedClass
+@ValueSource(ints = {Formats.RENUMBERED_EDITS, Formats.EXACT_REPLAY})
 final class UndeclaredVersionsTest {
   private final ScriptedReplica replica = ScriptedReplica.ofUsersApp(new JobApp(), 4L << 30);
 
-  UndeclaredVersionsTest() {
-    replica.format.raiseTo(Formats.RENUMBERED_EDITS);
+  UndeclaredVersionsTest(int format) {
+    replica.format.raiseTo(format);
   }
 
   @Test
@@ -38,6 +42,17 @@ final class UndeclaredVersionsTest {
 
     assertThat(versionOn(peer)).isEqualTo(replica.board.seq() - 1);
     assertThat(peer.board.machine().digest()).isEqualTo(replica.board.machine().digest());
+  }
+
+  /** Only the app knows that "1" is a version, so {@code accept-loss} asks before it risks this. */
+  @Test
+  void aLoggedEditThatMayMeanALostVersionIsAppliedButNoLaterOne() {
+    replica.submit(replica.edit(1, "0"));
+    replica.submit(replica.edit(2, "1"));
+    surviveALoss();
+
+    assertThat(replica.ask(replica.edit(2, "1"))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(replica.ask(replica.edit(3, "2"))).isInstanceOf(Answer.Rejected.class);
   }
 
   @Test

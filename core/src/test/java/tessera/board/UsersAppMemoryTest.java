@@ -336,7 +336,7 @@ class UsersAppMemoryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSmallEditThatAllocatesMuchIsCountedAtOnceAndAfterARestart(boolean isHeld) {
-    var guarded = new GuardedApp(app, "1", () -> app.addedBytes);
+    var guarded = new GuardedApp(app, "1", () -> app.addedBytes, false);
     var state = (GuardedState) guarded.create(("0" + " ".repeat(100_000)).getBytes(UTF_8));
 
     byte[] ops = "600000".getBytes(UTF_8);
@@ -359,7 +359,8 @@ class UsersAppMemoryTest {
       withExceptions = BrokenPromise.class)
   void theRoomForATrialCoversWhatTheAppsParserHasNeeded() {
     int bytesPerParsedByte = 100;
-    var guarded = new GuardedApp(app, "1", () -> bytesPerParsedByte * app.savedAndRestoredBytes);
+    var guarded =
+        new GuardedApp(app, "1", () -> bytesPerParsedByte * app.savedAndRestoredBytes, false);
     byte[] json = ("0" + " ".repeat(100_000)).getBytes(UTF_8);
 
     var state = (GuardedState) guarded.fromBackup(json);

@@ -14,6 +14,7 @@ import tessera.api.Report;
 import tessera.api.Siblings;
 import tessera.base.ServerId;
 import tessera.control.OpenCommand;
+import tessera.control.fleet.AppVersions;
 import tessera.control.fleet.CreateBoardHandler;
 import tessera.control.fleet.DownReporter;
 import tessera.control.recovery.DirectoryRescue;
@@ -46,6 +47,7 @@ public final class CommandHandler {
 
   private final ServerId self;
   private final DirectoryMirror mirror;
+  private final AppVersions versions;
   private final DirectoryClient directory;
   private final DownReporter downReporter;
   private final FleetSurvey fleetSurvey;
@@ -62,6 +64,7 @@ public final class CommandHandler {
   public CommandHandler(
       ServerId self,
       DirectoryMirror mirror,
+      AppVersions versions,
       DirectoryClient directory,
       DownReporter downReporter,
       FleetSurvey fleetSurvey,
@@ -73,6 +76,7 @@ public final class CommandHandler {
       Clock clock) {
     this.self = self;
     this.mirror = mirror;
+    this.versions = versions;
     this.directory = directory;
     this.downReporter = downReporter;
     this.fleetSurvey = fleetSurvey;
@@ -402,7 +406,8 @@ public final class CommandHandler {
 
     private void acceptLoss(Command.AcceptLoss loss) {
       var acceptance =
-          new LossAcceptance(loss, this, diagnosis, mirror, directory, directoryRescue, clock);
+          new LossAcceptance(
+              loss, this, diagnosis, mirror, versions, directory, directoryRescue, clock);
       if (loss.board().equals(Command.ALL_BOARDS)) {
         acceptance.begin(null);
       } else {

@@ -27,11 +27,13 @@ public final class AppVersions implements DirectoryMirror.Listener {
   private static final int MAX_SERVERS_NAMED = 8;
   private static final int RETRY_MILLIS = 1_000;
 
+  private final List<App> apps;
   private final List<String> names;
   private final DirectoryMirror mirror;
   private final Consumer<String> fatal;
 
   public AppVersions(List<App> apps, DirectoryMirror mirror, Consumer<String> fatal) {
+    this.apps = apps;
     this.names = apps.stream().map(App::name).toList();
     this.mirror = mirror;
     this.fatal = fatal;
@@ -41,6 +43,13 @@ public final class AppVersions implements DirectoryMirror.Listener {
   /** The users' apps that this server has, with their versions. */
   public List<String> loaded() {
     return names.stream().filter(AppVersions::hasVersion).toList();
+  }
+
+  /** Whether the board's app may keep {@code seq}s as versions that no loss can safely renew. */
+  public boolean mayHaveUndeclaredVersions(BoardEntry board) {
+    return apps.stream()
+        .filter(app -> app.name().equals(board.settings().app()))
+        .anyMatch(app -> app instanceof GuardedApp own && own.mayHaveUndeclaredVersions());
   }
 
   /**

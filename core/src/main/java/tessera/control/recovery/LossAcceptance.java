@@ -14,6 +14,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.control.OpenCommand;
+import tessera.control.fleet.AppVersions;
 import tessera.control.survey.FleetDiagnosis;
 import tessera.control.survey.StalledBoard;
 import tessera.control.survey.SurveyAnalysis;
@@ -52,6 +53,7 @@ public final class LossAcceptance {
   private final OpenCommand command;
   private final FleetDiagnosis diagnosis;
   private final DirectoryMirror mirror;
+  private final AppVersions versions;
   private final DirectoryClient directory;
   private final DirectoryRescue directoryRescue;
   private final Clock clock;
@@ -64,6 +66,7 @@ public final class LossAcceptance {
       OpenCommand command,
       FleetDiagnosis diagnosis,
       DirectoryMirror mirror,
+      AppVersions versions,
       DirectoryClient directory,
       DirectoryRescue directoryRescue,
       Clock clock) {
@@ -71,6 +74,7 @@ public final class LossAcceptance {
     this.command = command;
     this.diagnosis = diagnosis;
     this.mirror = mirror;
+    this.versions = versions;
     this.directory = directory;
     this.directoryRescue = directoryRescue;
     this.clock = clock;
@@ -193,7 +197,7 @@ public final class LossAcceptance {
   }
 
   private void recoverBoards(SurveyAnalysis survey) {
-    var plan = new LossPlan(loss, survey, mirror.directory());
+    var plan = new LossPlan(loss, survey, mirror.directory(), versions);
     if (plan.boards().isEmpty() && ofDirectory == null) {
       command.refuse(plan.whyEmpty());
     } else if (plan.boards().isEmpty() || !loss.isConfirmed()) {
@@ -281,7 +285,7 @@ public final class LossAcceptance {
         survey -> {
           // A survivor that has come back empty is no reason to write the board off.
           List<DirectoryChange> eras =
-              new LossPlan(loss, survey, mirror.directory())
+              new LossPlan(loss, survey, mirror.directory(), versions)
                   .changes().stream().filter(DirectoryChange.IssueEras.class::isInstance).toList();
           submitIfInReach(plan, eras, () -> awaitEras(plan));
         });

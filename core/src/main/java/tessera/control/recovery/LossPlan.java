@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.control.fleet.AppVersions;
 import tessera.control.survey.StalledBoard;
 import tessera.control.survey.SurveyAnalysis;
 import tessera.directory.BoardEntry;
@@ -32,6 +33,11 @@ final class LossPlan {
   private static final String EARLIER_ERA =
       " Only frozen copies are left of %s, so all edits since an earlier accepted loss are lost too.";
 
+  private static final String UNSAFE_VERSIONS =
+      " has an app that reads seq and is no VersionedState, so a version from a lost edit could"
+          + " match another edit's: add --unsafe-versions if its edits test no versions, or to take"
+          + " that risk";
+
   private static final String LAST_COPY_WARNING =
       "No copy is left but on %s, so the board is given up, and its name is never used again.";
   private static final String MAY_RETURN =
@@ -48,6 +54,7 @@ final class LossPlan {
   private final Command.AcceptLoss loss;
   private final SurveyAnalysis survey;
   private final Directory directory;
+  private final AppVersions versions;
   private final List<BoardEntry> boards = new ArrayList<>();
   private final List<IssueEras.Issue> issues = new ArrayList<>();
   private final List<String> fromFrozenCopies = new ArrayList<>();
@@ -55,10 +62,12 @@ final class LossPlan {
   private @Nullable DirectoryChange writeOff;
   private String warning;
 
-  LossPlan(Command.AcceptLoss loss, SurveyAnalysis survey, Directory directory) {
+  LossPlan(
+      Command.AcceptLoss loss, SurveyAnalysis survey, Directory directory, AppVersions versions) {
     this.loss = loss;
     this.survey = survey;
     this.directory = directory;
+    this.versions = versions;
     this.warning = lossWarning(loss.lost());
     survey.stalls().stream()
         .filter(stall -> !stall.board().isDirectory() && stall.awaitsLossOf(loss.lost()))
@@ -116,6 +125,10 @@ final class LossPlan {
     Optional<Report.Replica> best = stall.bestCopy();
     if (obstacle.isPresent()) {
       obstacles.add(name + obstacle.get());
+    } else if (best.isPresent()
+        && !loss.allowsUnsafeVersions()
+        && versions.mayHaveUndeclaredVersions(stall.board())) {
+      obstacles.add(name + UNSAFE_VERSIONS);
     } else if (best.isPresent()) {
       goOnFrom(best.get(), stall);
     } else if (name.equals(loss.board())

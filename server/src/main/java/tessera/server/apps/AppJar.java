@@ -42,6 +42,7 @@ public final class AppJar {
 
   private final Path file;
   private final SortedMap<String, byte[]> entries = new TreeMap<>();
+  private final boolean mayHaveUndeclaredVersions;
 
   public AppJar(Path file) {
     this.file = file;
@@ -54,6 +55,7 @@ public final class AppJar {
     } catch (IOException e) {
       throw new StartupException("cannot read the jar " + file + ": " + e);
     }
+    mayHaveUndeclaredVersions = SeqUse.isUndeclaredIn(entries);
   }
 
   /**
@@ -71,6 +73,10 @@ public final class AppJar {
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }
+  }
+
+  boolean mayHaveUndeclaredVersions() {
+    return mayHaveUndeclaredVersions;
   }
 
   Path file() {
@@ -110,7 +116,10 @@ public final class AppJar {
         .map(
             name ->
                 new GuardedApp(
-                    instantiate(name, loader), version, threads::getCurrentThreadAllocatedBytes))
+                    instantiate(name, loader),
+                    version,
+                    threads::getCurrentThreadAllocatedBytes,
+                    mayHaveUndeclaredVersions))
         .toList();
   }
 

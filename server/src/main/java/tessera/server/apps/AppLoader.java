@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.app.App;
 import tessera.berthplan.BerthPlanApp;
 import tessera.directory.DirectoryApp;
@@ -18,6 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Loads all the apps of one server. */
 public final class AppLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(AppLoader.class);
+
   private AppLoader() {}
 
   /** Returns the built-in apps, followed by each jar's apps in the order given. */
@@ -31,7 +35,15 @@ public final class AppLoader {
    */
   public static List<List<App>> forLanes(List<Path> files, int lanes) {
     List<AppJar> jars = files.stream().map(AppJar::new).toList();
+    jars.stream().filter(AppJar::mayHaveUndeclaredVersions).forEach(AppLoader::warnOfVersions);
     return Stream.generate(() -> load(jars)).limit(lanes).toList();
+  }
+
+  private static void warnOfVersions(AppJar jar) {
+    LOG.warn(
+        "{} reads seq in a state that is no VersionedState, so accept-loss will refuse its boards"
+            + " without --unsafe-versions",
+        jar.file());
   }
 
   private static List<App> load(List<AppJar> jars) {

@@ -117,7 +117,10 @@ public record AdminAction(
           vouch.servers().isEmpty() ? Command.Vouch.ALL_SERVERS : names(vouch.servers());
       action = new AdminAction(subject, "vouch", vouch.board(), "server=" + server);
     } else if (request instanceof Command.AcceptLoss loss && loss.isConfirmed()) {
-      action = new AdminAction(subject, "accept-loss", loss.board(), "lost=" + names(loss.lost()));
+      String risk = loss.allowsUnsafeVersions() ? "unsafe-versions=true " : "";
+      action =
+          new AdminAction(
+              subject, "accept-loss", loss.board(), risk + "lost=" + names(loss.lost()));
     } else if (request instanceof Command.AdoptServers adopt && adopt.isConfirmed()) {
       String details = "set-aside=" + adopt.setsAside() + " servers=" + names(adopt.servers());
       action = new AdminAction(subject, "adopt", "", details);

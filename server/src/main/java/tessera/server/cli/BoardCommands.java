@@ -189,7 +189,7 @@ public final class BoardCommands {
       @Option(names = "--yes", description = CONFIRM) boolean yes,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
-    return rescue("/v1/vouch", board, List.of(server), yes, remote);
+    return rescue("/v1/vouch", RemoteOptions.object(), board, List.of(server), yes, remote);
   }
 
   @Command(
@@ -207,10 +207,18 @@ public final class BoardCommands {
               split = ",",
               description = "Whose disks are gone. Leave it out only to repeat a recovery.")
           @Nullable List<String> lost,
+      @Option(
+              names = "--unsafe-versions",
+              description = "Include boards whose apps read seq, and cannot renew their versions.")
+          boolean allowsUnsafeVersions,
       @Option(names = "--yes", description = CONFIRM) boolean yes,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
-    return rescue("/v1/accept-loss", board, lost == null ? List.of() : lost, yes, remote);
+    ObjectNode body = RemoteOptions.object();
+    if (allowsUnsafeVersions) {
+      body.put("unsafeVersions", true);
+    }
+    return rescue("/v1/accept-loss", body, board, lost == null ? List.of() : lost, yes, remote);
   }
 
   /**
@@ -218,9 +226,14 @@ public final class BoardCommands {
    * thing.
    */
   private static int rescue(
-      String path, @Nullable String board, List<String> servers, boolean yes, RemoteOptions remote)
+      String path,
+      ObjectNode body,
+      @Nullable String board,
+      List<String> servers,
+      boolean yes,
+      RemoteOptions remote)
       throws InterruptedException {
-    ObjectNode body = RemoteOptions.object().put("board", board).put("confirm", yes);
+    body.put("board", board).put("confirm", yes);
     if (yes) {
       remote.recordRescue(
           path.substring("/v1/".length()), board, "servers=" + String.join(",", servers));

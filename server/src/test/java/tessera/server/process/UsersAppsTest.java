@@ -10,9 +10,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.process.saboteur.SaboteurApp;
+import tessera.server.process.stamps.StampApp;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 import tessera.server.testing.Socket;
+import tools.jackson.databind.JsonNode;
 
 /** Apps from jars, on real servers: what {@code docs/apps.md} promises. */
 class UsersAppsTest {
@@ -128,6 +130,44 @@ class UsersAppsTest {
       assertThat(create(cluster.server("s1").http, "north", "stok", "{}").field("reason"))
           .isEqualTo("malformed");
     }
+  }
+
+  @Test
+  void aLossIsAcceptedForAnAppThatReadsSeqUndeclaredOnlyOnRequest(@TempDir Path dir)
+      throws Exception {
+    Path stock = Jars.of(StockApp.class, dir.resolve("stock.jar"));
+    Path stamp = Jars.of(StampApp.class, dir.resolve("stamp.jar"));
+    try (var cluster = new ProcessCluster(dir, 5)) {
+      cluster.servers.forEach(server -> server.flags = List.of("--app=" + stock, "--app=" + stamp));
+      cluster.found();
+      Http http = cluster.server("s1").http;
+      for (String app : List.of("stock", "stamp")) {
+        String board = "{'app': '" + app + "', 'init': {}, 'servers': ['s3', 's4', 's5']}";
+        assertThat(http.insist("PUT", "/v1/boards/" + app, board).field("status")).isEqualTo("ok");
+      }
+      assertThat(edit(http, "'stamp': [{}]")).isEqualTo("confirmed");
+      cluster.server("s4").kill();
+      cluster.server("s5").kill();
+      String loss = "{'servers': ['s4', 's5'], 'confirm': %s}";
+      Await.until(
+          "both boards have stalled",
+          () -> acceptLoss(http, loss.formatted("false, 'unsafeVersions': true")).size() == 2);
+
+      assertThat(acceptLoss(http, loss.formatted("true"))).containsExactly("stock");
+      Http.Response refusal =
+          http.insist("POST", "/v1/accept-loss", loss.formatted("true, 'board': 'stamp'"));
+      assertThat(refusal.code()).isEqualTo(409);
+      assertThat(refusal.field("message")).contains("--unsafe-versions");
+
+      assertThat(acceptLoss(http, loss.formatted("true, 'unsafeVersions': true")))
+          .containsExactly("stamp");
+      assertThat(edit(http, "'stamp': [{}]")).isEqualTo("confirmed");
+    }
+  }
+
+  private static List<String> acceptLoss(Http http, String body) throws Exception {
+    JsonNode answer = http.insist("POST", "/v1/accept-loss?timeoutMs=30000", body).json();
+    return answer.path("boards").valueStream().map(JsonNode::asString).toList();
   }
 
   private static void assertIsRefusedForNow(Http http, String app, String lacking)

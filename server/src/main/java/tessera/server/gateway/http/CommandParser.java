@@ -62,7 +62,7 @@ public final class CommandParser {
       throw malformed("\"servers\" may name at most " + MAX_SERVERS + " lost servers");
     }
     List<ServerId> lost = message.servers.stream().distinct().map(CommandParser::server).toList();
-    return new Command.AcceptLoss(lost, scope(message), message.confirm);
+    return new Command.AcceptLoss(lost, scope(message), message.confirm, message.unsafeVersions);
   }
 
   public static Command adopt(ClientRequest message) {

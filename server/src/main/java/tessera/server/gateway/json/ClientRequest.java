@@ -65,6 +65,7 @@ public final class ClientRequest {
 
   public boolean confirm;
   public boolean setAside;
+  public boolean unsafeVersions;
 
   /** The {@linkplain RequestKind#bitOf bits} of the fields that were given. */
   long givenFields;

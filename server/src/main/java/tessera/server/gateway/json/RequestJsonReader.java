@@ -124,6 +124,7 @@ public final class RequestJsonReader {
       case "data" -> message.dataJson = raw();
       case "local" -> message.local = flag(name);
       case "sha256" -> message.sha256 = flag(name);
+      case "unsafeVersions" -> message.unsafeVersions = flag(name);
       case "setAside" -> message.setAside = flag(name);
       case "confirm" -> message.confirm = flag(name);
 
