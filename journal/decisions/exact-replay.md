@@ -26,3 +26,8 @@ The rule is that a call is either logged or followed by a rebuild. Trials withou
 ## Test
 
 `ExactReplayTest` has an app on which every call leaves a mark. A replica that is restarted, mended, backed up and read between the calls must answer like one that is left alone.
+
+## What is left
+
+A backup copies each board, and rolls it forward through its history to a consistent cut. The history has only the applied edits, so for such an app that can give another hash, which the restore refuses. The live board is unharmed.
+Copying the board again at the cut would narrow this, but a move can still push the cut beyond any copy. That has not been built.

@@ -16,6 +16,9 @@ public final class SlipApp implements App {
   public static final long NOT_WRITTEN = -2;
   public static final long RESTORED_WRONGLY = -3;
 
+  /** This edit is rejected, and yet raises later values. */
+  public static final long REJECTED = -4;
+
   boolean restoresNothing;
 
   @Override
@@ -39,10 +42,15 @@ public final class SlipApp implements App {
     }
     return new State() {
       private long value = Math.abs(first);
+      private long rejections;
 
       @Override
       public Optional<Rejection> apply(byte[] opsJson, long seq) {
-        value = numberIn(opsJson);
+        if (numberIn(opsJson) == REJECTED) {
+          rejections++;
+          return Optional.of(new Rejection("no", "it adds one to the next value"));
+        }
+        value = numberIn(opsJson) + rejections;
         return Optional.empty();
       }
 

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
@@ -24,10 +25,13 @@ import tessera.api.RestoreImage;
 import tessera.app.App;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.backup.ArchiveFormat;
 import tessera.backup.ArchiveRecords;
 import tessera.backup.BackupArchive;
+import tessera.backup.BackupException;
 import tessera.backup.BackupManifest;
 import tessera.backup.Restore;
+import tessera.base.Formats;
 import tessera.guard.GuardedApp;
 
 /**
@@ -65,6 +69,34 @@ final class UsersAppBackupTest {
     records.add(ArchiveRecords.ofPage(tail.events()));
 
     assertThat(restore().hash()).isEqualTo(replica.board.hash());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the history has only the applied edits",
+      withExceptions = BackupException.class)
+  void aStateThatDependsOnARejectedEditAfterTheCopyIsRestored() {
+    replica.format.raiseTo(Formats.EXACT_REPLAY);
+    Event.Snapshot copy = copy();
+    replica.ask(replica.edit(++lastN, Long.toString(SlipApp.REJECTED)));
+    set(1, 0);
+    var tail = (Answer.Edits) ask(new BackupRequest.Tail("north", copy.seq(), 1));
+    records.add(ArchiveRecords.ofCopy(copy));
+    records.add(ArchiveRecords.ofPage(tail.events()));
+
+    assertThat(restore().hash()).isEqualTo(replica.board.hash());
+  }
+
+  @Test
+  void anExactLogIsRestoredAndMarksItsBackupAsNew() {
+    replica.format.raiseTo(Formats.EXACT_REPLAY);
+    replica.ask(replica.edit(++lastN, Long.toString(SlipApp.REJECTED)));
+    set(NOT_RESTORED - 1, 0);
+    records.add(ArchiveRecords.ofCopy(copy()));
+
+    assertThat(restore().hash()).isEqualTo(replica.board.hash());
+    var manifest = new BackupManifest(List.of(entry("north", List.of(0))));
+    assertThat(ArchiveFormat.of(manifest, records::get)).isEqualTo(Formats.EXACT_REPLAY);
   }
 
   @Test
