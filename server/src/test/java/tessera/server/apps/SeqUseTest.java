@@ -126,7 +126,8 @@ final class SeqUseTest {
   record KeepingAndPassingOn(Ignoring state) implements Hold {
     @Override
     public void apply(long seq) {
-      state.apply(new byte[0], state.version = seq);
+      state.version = seq;
+      state.apply(new byte[0], seq);
     }
 
     @Override
