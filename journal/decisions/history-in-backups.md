@@ -20,7 +20,12 @@ These were weighed by reasoning, and only the chosen ones were built.
 An independent test found three flaws in the first version. It began at one replica's oldest edit, although another kept older ones. It took edits that a loss had just dropped for a jump. And the file with the states alone replaced the last one that had a history, which is now kept until a later backup is whole.
 A dead server also made each old board's first page a refusal, so that no history was saved. `RestoredHistoryTest` and `BackupDestinationTest` have a test for each.
 
+## The tallies of moves
+
+The list of half moves comes from comparing two boards' tallies, so a backup needs both as they were at its cut. A board can show only its present tally. `TallyBackup` therefore reads the edits since the cut and takes them out, for those pairs alone that have shared a move in an earlier era, and saves the pairs that still differ. A fleet without losses saves none.
+
+Dropping the runs of the present eras would have needed no reads, since no loss has halved those. But a move that format 12 redid is counted under the present era on one board and an earlier one on the other, and would have shown as a false half.
+
 ## What is left
 
-A board's tallies of moves are not saved, so a restored board lists no half moves from before the backup. Its history and its partner's still show them.
 The search for the end of a lost stretch goes in doubling steps, and can pass over a few edits that lie between two lost stretches.

@@ -9,12 +9,12 @@ import tessera.base.Encoder;
  *
  * @param state in the form that {@link tessera.app.App#restore} takes
  * @param judged blocks a resend of any edit that the state may already contain
- * @param era it comes last, where earlier releases ignore it
+ * @param era it and the tally come last, where earlier releases ignore them
  */
 public record RestoreImage(
-    long seq, StateHash hash, byte[] state, DedupWatermarks judged, EraId era) {
+    long seq, StateHash hash, byte[] state, DedupWatermarks judged, EraId era, SavedTally tally) {
   public RestoreImage(long seq, StateHash hash, byte[] state, DedupWatermarks judged) {
-    this(seq, hash, state, judged, EraId.FIRST);
+    this(seq, hash, state, judged, EraId.FIRST, SavedTally.UNKNOWN);
   }
 
   public static RestoreImage fromBytes(byte[] bytes) {
@@ -24,15 +24,17 @@ public record RestoreImage(
         EventCodec.readHash(in),
         in.bytes(),
         DedupWatermarks.read(in),
-        in.remaining() > 0 ? EraId.read(in) : EraId.FIRST);
+        in.remaining() > 0 ? EraId.read(in) : EraId.FIRST,
+        in.remaining() > 0 ? SavedTally.read(in) : SavedTally.UNKNOWN);
   }
 
   public byte[] toBytes() {
     var out = new Encoder(state.length + 256).number(seq);
     EventCodec.writeHash(hash, out);
     judged.write(out.bytes(state));
-    if (!era.equals(EraId.FIRST)) {
+    if (!era.equals(EraId.FIRST) || !tally.equals(SavedTally.UNKNOWN)) {
       era.write(out);
+      tally.write(out);
     }
     return out.toBytes();
   }

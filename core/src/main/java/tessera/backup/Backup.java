@@ -54,7 +54,7 @@ public final class Backup {
    */
   static final int MAX_ROUNDS = 32;
 
-  private static final int MAX_EDITS_PER_READ = 1_024;
+  static final int MAX_EDITS_PER_READ = 1_024;
 
   private final ClusterClient cluster;
   private final ToIntFunction<byte[]> archive;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.EraId;
+import tessera.api.SavedTally;
 import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -29,17 +30,18 @@ public record BackupOrigin(
    * @param timeMillis the time by the board's servers, or 0 if its history never expires
    * @param era what a restore goes on from, so that its clients' earlier versions stay valid
    */
-  public record Board(String branch, long timeMillis, EraId era) {
+  public record Board(String branch, long timeMillis, EraId era, SavedTally tally) {
     public Board(String branch, long timeMillis) {
-      this(branch, timeMillis, EraId.FIRST);
+      this(branch, timeMillis, EraId.FIRST, SavedTally.UNKNOWN);
     }
 
     private static Board read(Decoder in) {
-      return new Board(in.string(), in.number(), EraId.read(in));
+      return new Board(in.string(), in.number(), EraId.read(in), SavedTally.read(in));
     }
 
     private void write(Encoder out) {
       era.write(out.string(branch).number(timeMillis));
+      tally.write(out);
     }
   }
 
@@ -50,6 +52,11 @@ public record BackupOrigin(
   EraId eraOf(String board) {
     Board saved = boards.get(board);
     return saved == null ? EraId.FIRST : saved.era();
+  }
+
+  SavedTally tallyOf(String board) {
+    Board saved = boards.get(board);
+    return saved == null ? SavedTally.UNKNOWN : saved.tally();
   }
 
   static BackupOrigin read(Decoder in) {

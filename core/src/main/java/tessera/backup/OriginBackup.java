@@ -6,7 +6,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.api.BackupRequest;
 import tessera.api.EraId;
+import tessera.api.RecoveredName;
 import tessera.api.Report;
+import tessera.api.SavedTally;
 import tessera.base.Address;
 
 /**
@@ -44,7 +46,11 @@ final class OriginBackup {
               boards,
               width,
               this::trace,
-              () -> done.accept(new BackupOrigin(servers, writtenOff, describeBoards())));
+              () ->
+                  findTallies(
+                      tallies ->
+                          done.accept(
+                              new BackupOrigin(servers, writtenOff, describeBoards(tallies)))));
         });
   }
 
@@ -60,14 +66,33 @@ final class OriginBackup {
         });
   }
 
-  private Map<String, BackupOrigin.Board> describeBoards() {
+  /** No move names a board that can only be read, so it needs no tally. */
+  private void findTallies(Consumer<Map<String, SavedTally>> done) {
+    var tallies = new TallyBackup(cluster);
+    for (BackupManifest.Entry board : boards) {
+      String name = board.spec().name();
+      Report.Provenance found = traced.get(name);
+      Report.Provenance.Moves moves =
+          found != null && isOnBranch(board, found) ? found.moves() : null;
+      if (moves != null) {
+        tallies.add(name, board.seq(), moves);
+      } else if (!RecoveredName.mayMatch(name)) {
+        tallies.onUnknown();
+      }
+    }
+    tallies.finish(width, done);
+  }
+
+  private Map<String, BackupOrigin.Board> describeBoards(Map<String, SavedTally> tallies) {
     var described = new TreeMap<String, BackupOrigin.Board>();
     for (BackupManifest.Entry board : boards) {
       Report.Provenance found = traced.get(board.spec().name());
       if (found != null) {
         String branch = isOnBranch(board, found) ? found.branch() : "";
         EraId era = EraId.parse(found.era()).upTo(board.seq());
-        described.put(board.spec().name(), new BackupOrigin.Board(branch, found.timeMillis(), era));
+        SavedTally tally = tallies.getOrDefault(board.spec().name(), SavedTally.UNKNOWN);
+        described.put(
+            board.spec().name(), new BackupOrigin.Board(branch, found.timeMillis(), era, tally));
       }
     }
     return described;

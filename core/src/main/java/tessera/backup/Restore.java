@@ -255,7 +255,13 @@ public final class Restore {
             .eraOf(board.spec().name())
             .then(firstSeq.orElse(cut.seq() + 1), clusterId);
     var image =
-        new RestoreImage(firstSeq.orElse(cut.seq()), cut.hash(), cut.state(), cut.judged(), era);
+        new RestoreImage(
+            firstSeq.orElse(cut.seq()),
+            cut.hash(),
+            cut.state(),
+            cut.judged(),
+            era,
+            archive.manifest().origin().tallyOf(board.spec().name()));
     String name = board.spec().name();
     send(
         name,

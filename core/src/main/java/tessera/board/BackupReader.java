@@ -31,6 +31,7 @@ public final class BackupReader {
       ReadHandler reads,
       SeqJumps jumps,
       BoardMemory memory,
+      boolean isRestored,
       BackupRequest.Export export,
       Consumer<Answer> answer) {
     if (!board.canAnswer() || board.isSealed()) {
@@ -47,7 +48,7 @@ public final class BackupReader {
         reads.history(new Request.History(tail.board(), tail.after(), tail.count()), answer);
       }
     } else if (export instanceof BackupRequest.Trace) {
-      reads.whenCurrent(answer, now -> now.accept(trace(board, jumps)));
+      reads.whenCurrent(answer, now -> now.accept(trace(board, jumps, isRestored)));
     } else {
       reads.whenCurrent(
           answer,
@@ -127,14 +128,17 @@ public final class BackupReader {
     return state.rebaseBytes() <= freeBytes ? state.toBackupInPlace(written) : null;
   }
 
-  private static Answer trace(Board board, SeqJumps jumps) {
-    String branch = board.machine().era() + "@" + jumps.lastEnd();
+  private static Answer trace(Board board, SeqJumps jumps, boolean isRestored) {
+    BoardStateMachine machine = board.machine();
     return new Report.Provenance(
         jumps.lastEnd(),
         board.seq(),
-        branch,
+        machine.era() + "@" + jumps.lastEnd() + "/" + machine.eraId(),
         board.agreedWallMillis(),
-        board.machine().eraId().toString());
+        machine.eraId().toString(),
+        machine.tally().hasOverflowed()
+            ? null
+            : new Report.Provenance.Moves(machine.era(), machine.tally().save(isRestored)));
   }
 
   private static Answer mark(Board board) {

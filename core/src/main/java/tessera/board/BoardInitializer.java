@@ -62,6 +62,10 @@ final class BoardInitializer {
     this.onBegun = onBegun;
   }
 
+  boolean isRestored() {
+    return upload != null;
+  }
+
   boolean isBegun() {
     return !holder.isEmpty() || upload != null;
   }

@@ -147,6 +147,9 @@ public final class RestoreUpload {
         // A restore that was run again has sent the image's end with a later seq than its start.
         machine.beginIn(whole.era().begunBy(whole.seq() + 1));
       }
+      if (format >= Formats.BACKUP_PROVENANCE) {
+        machine.tally().carryOver(whole.tally());
+      }
       return machine;
     } catch (RuntimeException unfit) {
       // The message is in every replica's log, so an exception here would crash them all.

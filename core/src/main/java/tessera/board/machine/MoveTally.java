@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Eras;
+import tessera.api.SavedTally;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -21,6 +22,15 @@ public final class MoveTally {
   static final int MAX_ENTRIES = 32_768;
 
   private static final int ENTRY_BYTES = 112;
+
+  /**
+   * Sets the eras before a restore apart from the new cluster's, which are counted from 0 again.
+   */
+  private static final long BEFORE_RESTORE = 1L << 62;
+
+  // These share a number, of which earlier formats have only the first.
+  private static final int HAD_LOSS = 1;
+  private static final int CARRIED_OVER = 2;
 
   /**
    * Successive edits with one partner, for which both boards voted in the same eras. A loss ends a
@@ -119,6 +129,7 @@ public final class MoveTally {
   private boolean hasOverflowed;
   private boolean lacksOldEdits;
   private boolean hadLossBeforeCounting;
+  private boolean isCarriedOver;
 
   public static long hashOf(EditId id) {
     return Digests.of(id);
@@ -147,6 +158,44 @@ public final class MoveTally {
   /** Whether the board had a loss before it counted any edit, and so may have lost old ones. */
   public boolean hadLossBeforeCounting() {
     return hadLossBeforeCounting;
+  }
+
+  /** Whether the board was restored with a tally that shows all half moves from before. */
+  public boolean isCarriedOver() {
+    return isCarriedOver;
+  }
+
+  /** Returns all runs, for a backup. */
+  public SavedTally save(boolean isRestored) {
+    var runs = new ArrayList<SavedTally.Run>();
+    for (String partner : partners()) {
+      for (Run it : runsWith(partner)) {
+        runs.add(
+            new SavedTally.Run(
+                partner, it.ownEra, it.partnerEra, it.count, it.sum, it.firstSeq, it.lastSeq));
+      }
+    }
+    return new SavedTally(!lacksOldEdits && (isCarriedOver || !isRestored), List.of(), runs);
+  }
+
+  /** Begins the tally of a restored board. */
+  public void carryOver(SavedTally saved) {
+    isCarriedOver = saved.isWhole();
+    saved.partners().forEach(this::meet);
+    for (SavedTally.Run it : saved.runs()) {
+      Partner partner = partnerNamed(it.partner());
+      if (partner != null && it.count() > 0 && takeEntry()) {
+        partner.append(
+            new Run(
+                it.ownEra() | BEFORE_RESTORE,
+                it.partnerEra() | BEFORE_RESTORE,
+                it.count(),
+                it.sum(),
+                it.firstSeq(),
+                it.lastSeq()));
+        digest += it.sum();
+      }
+    }
   }
 
   public long bytes() {
@@ -212,14 +261,17 @@ public final class MoveTally {
   }
 
   void write(Encoder out) {
-    out.flag(hasOverflowed).flag(lacksOldEdits).flag(hadLossBeforeCounting);
+    out.flag(hasOverflowed).flag(lacksOldEdits);
+    out.number((hadLossBeforeCounting ? HAD_LOSS : 0) | (isCarriedOver ? CARRIED_OVER : 0));
     out.list(byPartner, Partner::write);
   }
 
   void read(Decoder in) {
     hasOverflowed = in.flag();
     lacksOldEdits = in.flag();
-    hadLossBeforeCounting = in.flag();
+    int flags = in.int31();
+    hadLossBeforeCounting = (flags & HAD_LOSS) != 0;
+    isCarriedOver = (flags & CARRIED_OVER) != 0;
     for (int left = in.int31(); left > 0; left--) {
       var partner = new Partner(in.string());
       List<Run> runs = in.list(Run::read);

@@ -26,7 +26,8 @@ final class TallyReport {
             .toList(),
         tally.hasOverflowed(),
         tally.lacksOldEdits(),
-        tally.hadLossBeforeCounting());
+        tally.hadLossBeforeCounting(),
+        tally.isCarriedOver() ? true : null);
   }
 
   private static Report.Tally.Run describe(MoveTally.Run run, SeqJumps jumps) {

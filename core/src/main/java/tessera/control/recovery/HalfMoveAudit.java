@@ -35,7 +35,7 @@ import tessera.routing.TimeoutQueue;
  *
  * <p>Only a loss halves a move, so nothing is compared unless the board or one of its partners may
  * have had one. A board that has had a loss may have forgotten its partners too, and is compared
- * with every board.
+ * with every board. A restored board has the partners with which it had a half before its backup.
  */
 public final class HalfMoveAudit {
   private static final int MAX_COMPARISONS_UNDER_WAY = 32;
@@ -88,7 +88,7 @@ public final class HalfMoveAudit {
 
   public void begin() {
     noteWhatNoComparisonShows();
-    if (!isComparable(board) || !mayAnyHaveHadLoss()) {
+    if (!isComparable(board) || !(isRestored() || mayAnyHaveHadLoss())) {
       finish();
       return;
     }
@@ -99,6 +99,11 @@ public final class HalfMoveAudit {
         given -> {
           awaited.remove(board);
           if (given instanceof Report.Tally tally && !tally.hasOverflowed()) {
+            if (isRestored() && tally.isCarriedOver() == null) {
+              unchecked.add(
+                  new Unchecked(
+                      board, "it was restored from a backup that may lack its earlier half moves"));
+            }
             compareWith(possiblePartners(tally));
           } else {
             unchecked.add(withoutTally(board, given));
@@ -109,13 +114,14 @@ public final class HalfMoveAudit {
 
   private void noteWhatNoComparisonShows() {
     BoardEntry entry = mirror.directory().board(board);
-    if (entry != null && entry.restoredBytes() != null) {
-      unchecked.add(
-          new Unchecked(board, "it was restored, and a backup does not list earlier half moves"));
-    }
     if (entry != null && entry.isDisplaced()) {
       unchecked.add(new Unchecked(board, "it has lost the name by which other boards knew it"));
     }
+  }
+
+  private boolean isRestored() {
+    BoardEntry entry = mirror.directory().board(board);
+    return entry != null && entry.restoredBytes() != null;
   }
 
   /** A tally does not name the partners of the edits that it has not counted. */
@@ -143,7 +149,9 @@ public final class HalfMoveAudit {
     Stream<String> others =
         mayHaveHadLoss(board)
             ? Stream.concat(partners.stream(), directory.boards().stream().map(BoardEntry::name))
-            : partners.stream().anyMatch(this::mayHaveHadLoss) ? partners.stream() : Stream.empty();
+            : isRestored() || partners.stream().anyMatch(this::mayHaveHadLoss)
+                ? partners.stream()
+                : Stream.empty();
     new Round(
             others
                 .distinct()

@@ -66,7 +66,8 @@ final class PairComparisonTest {
     Answer answer(Request request) {
       if (!(request instanceof Request.History page)) {
         List<Tally.Run> runs = List.copyOf(byWestsEra.values());
-        return new Tally(edits.size(), List.of(), runs, List.copyOf(held), false, false, false);
+        return new Tally(
+            edits.size(), List.of(), runs, List.copyOf(held), false, false, false, null);
       }
       if (page.after() < keptAfter) {
         return new Answer.Invalid(Answer.Invalid.Reason.GONE, "no longer kept");

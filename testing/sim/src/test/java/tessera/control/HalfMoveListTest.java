@@ -13,25 +13,28 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 import static tessera.sim.fleet.SimulatedFleet.I;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.EditId;
 import tessera.api.HalfMove;
 import tessera.api.MultiBoardStep;
 import tessera.api.Report;
+import tessera.backup.BackupArchive;
+import tessera.backup.BackupOrigin;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardMessage;
 import tessera.control.fleet.FleetSettings;
 import tessera.directory.DirectoryApp;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
+import tessera.sim.fleet.SimulatedOperator;
 import tessera.sim.fleet.Submission;
 
 /**
@@ -68,23 +71,66 @@ class HalfMoveListTest extends MovesAcrossLossScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "a backup holds no tallies", withExceptions = Violation.class)
   void aRestoredBoardStillListsItsHalfMoves() {
-    restoreWithAHalfMove();
+    List<HalfMove> before = halveAMove();
 
-    var shown = show("west", A);
-    Violation.require(shown.halfMoves().size() == 1, "a half move is listed", "%s", shown);
+    restore(BackupOfFleet.take(fleet));
+    assertListedAre(before);
+
+    edit("after", A, east, west);
+    fleet.restart(A, B, C);
+    fleet.runFor(AGES);
+    assertListedAre(before);
+
+    restore(BackupOfFleet.take(fleet));
+    assertListedAre(before);
+  }
+
+  /** Each board shows its tally at another time, and both are beyond the cut. */
+  @Test
+  void noMoveThatFollowsTheCutIsListedAfterARestore() {
+    List<HalfMove> before = halveAMove();
+    edit("within", D, east, west);
+    var operator = new SimulatedOperator(fleet, 1);
+    var traces = new ArrayDeque<Runnable>();
+    List<BackupArchive> taken =
+        BackupOfFleet.begin(
+            (request, answer) -> {
+              if (request instanceof BackupRequest.Trace) {
+                traces.add(() -> operator.ask(request, answer));
+              } else {
+                operator.ask(request, answer);
+              }
+            });
+    for (int board = 0; board < 3; board++) {
+      fleet.runUntil(() -> !traces.isEmpty());
+      edit("beyond-" + board, D, east, west);
+      traces.remove().run();
+      fleet.runFor(NOTICED);
+    }
+    fleet.runUntil(() -> !taken.isEmpty());
+
+    restore(taken.get(0));
+
+    assertListedAre(before);
   }
 
   @Test
-  void onlyARestoredBoardSaysThatItsListMayBeIncomplete() {
-    restoreWithAHalfMove();
+  void onlyABoardFromABackupWithoutTalliesSaysThatItsListMayBeIncomplete() {
+    halveAMove();
+    BackupArchive backup = BackupOfFleet.take(fleet);
+    restore(
+        new BackupArchive(
+            backup.manifest().from(BackupOrigin.UNKNOWN), backup.records(), backup.apps()));
     fleet.createBoard("later", A, B, C);
 
     for (String board : List.of("east", "west")) {
       assertThat(show(board, A).unchecked()).singleElement().asString().contains("backup");
     }
     assertThat(show("later", A).unchecked()).isEmpty();
+
+    restore(BackupOfFleet.take(fleet));
+    assertThat(show("west", A).unchecked()).singleElement().asString().contains("backup");
   }
 
   @Test
@@ -115,17 +161,28 @@ class HalfMoveListTest extends MovesAcrossLossScenario {
     fleet.runFor(Duration.ofMillis(50));
   }
 
-  private void restoreWithAHalfMove() {
+  private List<HalfMove> halveAMove() {
     beginWith(64);
     leaveBehind(I);
     edit("lost", D, east, west);
     lose(G, H);
     assertThat(show("west", A).halfMoves()).hasSize(1);
-    var backup = BackupOfFleet.take(fleet);
+    return show("west", A).halfMoves();
+  }
 
+  private void restore(BackupArchive backup) {
+    long nowMillis = fleet.server(A).wallMillis() + 1_000;
     beginUnchecked(FleetLayout.of(3));
+    fleet.servers().forEach(server -> server.setClock(nowMillis - server.wallMillis()));
     BackupOfFleet.restore(backup, fleet);
     fleet.runFor(AGES);
+  }
+
+  private void assertListedAre(List<HalfMove> halves) {
+    for (String board : List.of("east", "west", "north")) {
+      assertThat(show(board, A).halfMoves()).isEqualTo(board.equals("north") ? List.of() : halves);
+      assertThat(show(board, A).unchecked()).isEmpty();
+    }
   }
 
   @Test
