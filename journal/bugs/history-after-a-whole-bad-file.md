@@ -1,17 +1,26 @@
-# History was missing after a whole unreadable file had recovered
+# History was missing after bad sectors had recovered
 
 ## How it showed
 
-`0f9f39e6` let a server start although a whole file of its log was unreadable. An independent test of that fix made the first file unreadable on all three servers of a board. They started, and declared edits 1 to 159 lost from the history. After the file had recovered and all had restarted, no server's local watch gave the whole history. That was one run. With one such server, the same check passed.
+An independent test made the first file of the log unreadable on all three servers of a board. They started, and declared edits 1 to 159 lost from the history. The edits stayed lost after the file had recovered. We blamed the size of the bad area, and refused to start beside a whole bad file.
 
 ## Cause
 
-It has not been traced.
+The size does not matter: `RecoveredHistoryTest` shows the loss with a tenth of the log. A history's files are found only by a random id, in a ledger that is written once and then rests near the start of the log. The replica's own ledger is whole again from its next checkpoint on. So bad sectors *before* that checkpoint leave an intact replica without the id, and it begins a new history.
+
+A later start took the id back only together with a replica that was not intact. It then removed the image, and the old files, which had no owner, were swept. The earlier scenarios missed this because their tiny logs rewrite the id all the time, and did not read the history.
+
+Kept copies from an image had the same gap. Such a copy was also dated at the start itself, which made it pass for its group's present replica, whose history it took.
 
 ## Fix
 
-That part of `0f9f39e6` is undone, because a refused start is better than a loss. `FailedReadsTest.aWholeFileThatStaysBadBesideAReadableOneIsGivenUpAndKept` shows the refusal, as an expected failure.
+| Option | Result |
+| --- | --- |
+| Refuse to start over a large bad area. | It takes sound boards offline, and a small area does the same harm. |
+| Put the old id back. | The edits that were made meanwhile have the new one. |
+| Derive the id from the replica's identity. | The ledger also says which entries are wrong or of a former life. |
+| **Open the old history beside the new one** (`FoundHistories`, `FormerHistories`). | The existing copier takes from it the edits that no peer has, in the same era. A kept copy gets it as its own. |
 
 ## What is left
 
-A bad area that covers only most of a file is still given up after a minute, and may have the same effect. Nobody has tried that.
+A kept copy from an image gets no history if its board has gone on with that very history, because only the replica's own ledger was damaged. The earlier edits are then in the board's history.

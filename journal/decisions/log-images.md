@@ -36,4 +36,4 @@ The random tests found these mistakes in the first version.
 - Only a start reads the images (`RecoveredSectorsTest.itComesBackWithoutARestart`). A server that stopped itself for that would stop its sound boards too, on a majority at once.
 - A batch that was synced within 100 ms before a loss of power, and is unreadable at the next start, leaves the same disk as a torn write. It is overwritten (`StorageLimitsTest`). Calling it damage would make boards wait after any loss of power that tears a write. Nor can the batch be taken back later, since its replicas have voted without it by then.
 - A replica that left no trace, and the kept copy after an `accept-loss`, return only once every image can be read in full.
-- A kept copy that is made from an image, or gets another number, has no history. Other kept copies get theirs back, and so do edits whose history only the log held (`SharedHistory`, `UnreadablePacksTest.entriesThatOnlyTheLogHadComeBackWithItsSectors`).
+- [Histories come back too](../bugs/history-after-a-whole-bad-file.md), and so do edits whose history only the log held (`SharedHistory`).

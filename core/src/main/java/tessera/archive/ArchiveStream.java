@@ -441,7 +441,9 @@ public final class ArchiveStream {
 
   /** Takes those entries of an image of the log that no pack has, and that nothing has replaced. */
   void takeBack(WriteBuffer found) {
-    Ranges lacking = unfound.minus(supplied).minus(declared).minus(replaced);
+    // A survey looks for no entries of a stream whose owner has yet to say where it ends.
+    Ranges unseen = isLastKnown ? unfound : Ranges.of(floor, Long.MAX_VALUE);
+    Ranges lacking = unseen.minus(supplied).minus(declared).minus(replaced);
     supply(found.entriesOf(id).stream().filter(it -> lacking.contains(it.ordinal())).toList());
   }
 

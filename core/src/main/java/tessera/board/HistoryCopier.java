@@ -147,6 +147,9 @@ public final class HistoryCopier {
       unfinished.put(id, copy);
       enqueue(copy);
     }
+    if (!board.editHistory().lacksEdits() && board.canAnswer()) {
+      board.editHistory().onNothingMissing();
+    }
     if (board.editHistory().isIncomplete() && !board.group().isFrozen()) {
       incomplete.add(id);
     } else if (incomplete.remove(id)) {

@@ -43,6 +43,7 @@ public final class EditHistory {
   private final BoardCounters counters;
   private final ArchiveStream.Owner owner;
   private final ArchiveStream stream;
+  private final FormerHistories former;
   private @Nullable HistoryImport upgrade;
 
   // This is replicated state.
@@ -64,6 +65,7 @@ public final class EditHistory {
     Ledger ledger = store.log().ledger(Log.Namespace.HISTORY, group.id().number());
     this.stream = store.archive().open(ledger, owner);
     store.claim(group.id().number());
+    this.former = store.formerOf(group);
     if (store.claim(LoggedHistory.copiesLedgerOf(group)) || ledger.lastIndex() > 0) {
       beginImport();
     }
@@ -234,6 +236,7 @@ public final class EditHistory {
 
   void handOverTo(ArchiveStream heir) {
     cancelImport();
+    former.erase();
     heir.takeOver(stream);
   }
 
@@ -247,6 +250,7 @@ public final class EditHistory {
   public void erase() {
     cancelImport();
     lastTrusted = 0;
+    former.erase();
     stream.erase();
   }
 
@@ -264,6 +268,14 @@ public final class EditHistory {
       return new Answer.Lacking(stream.expiredThrough(), true, true);
     }
     return new Answer.Lacking(stream.lackingThrough(ordinal), stream.isGone(ordinal));
+  }
+
+  /** Frees what could only have supplied missing edits. */
+  public void onNothingMissing() {
+    // An image may yet make a kept copy of this replica's past.
+    if (stream.isChecked() && !stream.isBlank() && !store.log().hasImages()) {
+      former.erase();
+    }
   }
 
   /** Returns whether any edits are missing, even if they are {@link #lost}. */
@@ -338,10 +350,36 @@ public final class EditHistory {
   }
 
   /**
-   * Takes back a page of the edits that this replica had recorded itself before a peer's snapshot.
-   * That is the last resort, when no peer has them.
+   * Takes back a page of the edits that this replica had recorded itself, before a peer's snapshot
+   * or in a former history. That is the last resort, when no peer has them.
    */
   public void salvage(long after, long last, Consumer<Outcome> done) {
+    salvageUnconfirmed(
+        after,
+        last,
+        outcome -> {
+          if (outcome == Outcome.MISSING) {
+            salvageFormer(Ranges.of(after, Math.min(last, lastUnrefuted)), done);
+          } else {
+            done.accept(outcome);
+          }
+        });
+  }
+
+  private void salvageFormer(Ranges wanted, Consumer<Outcome> done) {
+    former.read(
+        group.roster().era(),
+        wanted,
+        entries -> {
+          if (!entries.isEmpty()) {
+            stream.supply(entries);
+          }
+          done.accept(entries.isEmpty() ? Outcome.MISSING : Outcome.FOUND);
+        },
+        () -> done.accept(Outcome.UNREADABLE));
+  }
+
+  private void salvageUnconfirmed(long after, long last, Consumer<Outcome> done) {
     if (after >= lastUnrefuted) {
       done.accept(Outcome.MISSING);
       return;

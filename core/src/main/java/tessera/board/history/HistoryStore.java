@@ -1,7 +1,12 @@
 package tessera.board.history;
 
-import java.util.Collections;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static tessera.log.FoundHistories.OF_A_COPY;
+
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -13,6 +18,9 @@ import tessera.archive.ArchiveStream;
 import tessera.base.Encoder;
 import tessera.group.api.Group;
 import tessera.group.api.SetAsideCopy;
+import tessera.log.FoundHistories;
+import tessera.log.FoundHistories.Found;
+import tessera.log.Ledger;
 import tessera.log.Log;
 import tessera.log.SharedHistory;
 import tessera.runtime.Clock;
@@ -36,6 +44,7 @@ public final class HistoryStore {
   /** The ledgers that the log had at the start, and that no replica has claimed yet. */
   private final Set<Integer> unclaimed;
 
+  private final Map<Integer, List<Found>> found;
   private final ImportQueue imports;
   private PeerPages peerPages = (group, page, done) -> done.accept(List.of());
 
@@ -48,6 +57,25 @@ public final class HistoryStore {
     Archive.LEDGERS.forEach(unclaimed::remove);
     unclaimed.remove(Archive.TIME_LEDGER);
     unclaimed.remove(SharedHistory.FOUND_AGAIN);
+    unclaimed.remove(FoundHistories.LEDGER);
+    var list = new FoundHistories(log);
+    list.save();
+    this.found = list.all().stream().collect(groupingBy(Found::group, HashMap::new, toList()));
+  }
+
+  private List<Found> foundOf(int group) {
+    return found.getOrDefault(group, List.of());
+  }
+
+  FormerHistories formerOf(Group group) {
+    var former = new FormerHistories();
+    for (Found each : foundOf(group.id().number())) {
+      if (claim(each.ledger())) {
+        Ledger ledger = log.ledger(Log.Namespace.HISTORY, each.ledger());
+        former.add(each.mark(), archive.open(ledger, KeptHistory.NO_OWNER));
+      }
+    }
+    return former;
   }
 
   /** Erases what a crash has left of erased replicas, once all others have been opened. */
@@ -63,14 +91,15 @@ public final class HistoryStore {
    * @param replica the history of the replica that is becoming this copy now, if any
    */
   public KeptHistory keptBy(SetAsideCopy copy, @Nullable EditHistory replica) {
-    int number = Collections.max(Archive.LEDGERS) + 1 + copy.number();
+    int number = KeptHistory.ledgerNumberOf(copy);
     claim(number);
     ArchiveStream stream =
         archive.open(log.ledger(Log.Namespace.HISTORY, number), KeptHistory.NO_OWNER);
     if (replica != null) {
       stream.erase();
       replica.handOverTo(stream);
-    } else if (stream.lineage() != copy.wallMillis()) {
+    } else if (stream.lineage() != copy.wallMillis()
+        && !foundOf(OF_A_COPY).contains(new Found(number, OF_A_COPY, copy.wallMillis()))) {
       stream.erase(); // It is that of an earlier copy with this number.
     }
     if (!stream.isBlank()) {

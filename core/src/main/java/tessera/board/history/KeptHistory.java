@@ -1,11 +1,9 @@
 package tessera.board.history;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import tessera.api.Event;
-import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Entry;
 import tessera.archive.EntryPage;
@@ -15,6 +13,7 @@ import tessera.base.Encoder;
 import tessera.board.history.HistoryPage.Outcome;
 import tessera.board.machine.SeqJumps;
 import tessera.group.api.SetAsideCopy;
+import tessera.log.SharedHistory;
 
 /**
  * The archived edits of a superseded replica, up to its last checkpoint. Its log has the later
@@ -45,7 +44,7 @@ public final class KeptHistory {
 
   /** Returns the number of the ledger that a set-aside copy's history has, if it has any. */
   public static int ledgerNumberOf(SetAsideCopy copy) {
-    return Collections.max(Archive.LEDGERS) + 1 + copy.number();
+    return SharedHistory.ledgerOfCopy(copy.number());
   }
 
   /** Returns the {@code seq} after which all edits up to the checkpoint are here. */

@@ -16,21 +16,25 @@ public final class SharedHistory {
   public static final int FOUND_AGAIN = Integer.MAX_VALUE - 1;
 
   /** The other ledgers below this number describe the histories of set-aside copies. */
-  private static final int END_OF_COPIES = Integer.MIN_VALUE / 2;
+  static final int END_OF_COPIES = Integer.MIN_VALUE / 2;
 
   private SharedHistory() {}
 
-  public static void takeBack(Log log, Log image) {
+  /** Returns the number of the ledger that a set-aside copy's history has, if it has any. */
+  public static int ledgerOfCopy(int copyNumber) {
+    return Integer.MIN_VALUE + UNWRITTEN.size() + copyNumber;
+  }
+
+  public static void takeBack(Log log, Log image, FoundHistories histories) {
     for (int number : image.ledgers(HISTORY)) {
       Ledger source = image.ledger(HISTORY, number);
-      byte[] state = source.state();
       if (UNWRITTEN.contains(number)) {
         Ledger found = log.ledger(HISTORY, FOUND_AGAIN);
         source.replay(unused -> {}, record -> found.append(found.lastIndex() + 1, record));
-      } else if (number < END_OF_COPIES && state != null && !source.wasDamaged()) {
+      } else if (number < END_OF_COPIES && histories.isOwnerless(source)) {
         Ledger target = log.ledger(HISTORY, number);
         if (target.state() == null || target.wasDamaged()) {
-          target.putState(state);
+          histories.putBack(number, source);
         }
       }
     }

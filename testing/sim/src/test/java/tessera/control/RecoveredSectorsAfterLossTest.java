@@ -8,14 +8,15 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
+import tessera.log.Log;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.world.OfflineLog;
 
 final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   @Test
@@ -29,9 +30,6 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a copy from an image of the log has no edits from before its checkpoint",
-      withExceptions = Violation.class)
   void thatCopyHasItsWholeHistory() {
     beginUnchecked(FleetLayout.of(6).withSmallSettings().withOrdinaryLog());
     SimulatedBoard north = fleet.createBoard("north", D, E, F);
@@ -52,6 +50,10 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
           after,
           page);
     }
+    int group = north.group().orElseThrow().number();
+    assertThat(OfflineLog.of(fleet.server(F)).ledger(Log.Namespace.HISTORY, group).state())
+        .as("the board's own history")
+        .isNotNull();
   }
 
   private void recoverSectorsAfterALoss() {

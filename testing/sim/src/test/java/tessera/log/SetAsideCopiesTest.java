@@ -305,6 +305,34 @@ final class SetAsideCopiesTest {
   }
 
   @Test
+  void aCopyThatReturnsUnderAnotherNumberKeepsItsHistory() {
+    byte[] key = LogFixture.bytes("the key to its history");
+    writeReplica(1);
+    setAside(1);
+    SetAsideCopy first = onlyCopy();
+    rig.history(SharedHistory.ledgerOfCopy(first.number())).putState(key);
+    rig.runFor(SECONDS.toNanos(1));
+    rig.disk.spoilContent(0.02, 1);
+    restart();
+    rig.group(1).erase();
+    writeReplica(2);
+    rig.clock().advance(rig.clock().nanos(), first.wallMillis() + 1);
+    setAside(2);
+    rig.runFor(SECONDS.toNanos(1));
+
+    rig.disk.recoverSectors();
+    restartWithImages();
+
+    SetAsideCopy back =
+        SetAsideCopy.allIn(rig.log).stream()
+            .filter(copy -> copy.group().equals(first.group()))
+            .findAny()
+            .orElseThrow();
+    assertThat(back.number()).isNotEqualTo(first.number());
+    assertThat(rig.history(SharedHistory.ledgerOfCopy(back.number())).state()).isEqualTo(key);
+  }
+
+  @Test
   void thePartsGoWithTheirCopy() {
     writeReplica(1);
     setAside(1);

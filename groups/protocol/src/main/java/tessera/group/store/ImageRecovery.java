@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.group.api.GroupId;
+import tessera.log.FoundHistories;
 import tessera.log.Ledger;
 import tessera.log.Log;
 import tessera.log.LogImage;
@@ -58,11 +59,11 @@ public final class ImageRecovery {
     }
     try {
       others.accept(source);
-      var copies = new ImagedCopies(log, source, wallMillis);
+      var histories = new FoundHistories(log);
+      var copies = new ImagedCopies(log, source, histories, wallMillis);
       copies.takeBack(isLastLook);
       takeBackTombstones(source);
-      SharedHistory.takeBack(log, source);
-      var replicas = new ImagedReplicas(log, source, isLastLook, copies);
+      var replicas = new ImagedReplicas(log, source, isLastLook, copies, histories);
       for (int number : source.ledgers(Log.Namespace.GROUP)) {
         var id = new GroupId(number);
         if (hasIntact(image, id) && later.stream().noneMatch(other -> hasIntact(other, id))) {
@@ -72,6 +73,11 @@ public final class ImageRecovery {
                   .allMatch(i -> continues(images.get(i), images.get(i + 1), id)));
         }
       }
+      for (int number : source.ledgers(Log.Namespace.GROUP)) {
+        replicas.offerHistory(new GroupId(number));
+      }
+      SharedHistory.takeBack(log, source, histories);
+      histories.save();
       return true;
     } catch (UnreadableLogException | UncheckedIOException e) {
       LOG.warn("An image of the log cannot be read yet: {}", e.getMessage());

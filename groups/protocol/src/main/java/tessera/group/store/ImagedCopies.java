@@ -10,8 +10,10 @@ import org.slf4j.LoggerFactory;
 import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.api.SetAsideCopy.Cause;
+import tessera.log.FoundHistories;
 import tessera.log.Ledger;
 import tessera.log.Log;
+import tessera.log.SharedHistory;
 
 /** Takes set-aside copies back from an image of the log. Their content never changes. */
 final class ImagedCopies {
@@ -21,6 +23,7 @@ final class ImagedCopies {
 
   private final Log log;
   private final Log image;
+  private final FoundHistories histories;
   private final long wallMillis;
   private final SetAsideParts parts;
   private final SetAsideParts imagedParts;
@@ -30,7 +33,8 @@ final class ImagedCopies {
   /** For each group that has been set aside since the image, whether it was declared lost. */
   private final Map<GroupId, Boolean> later = new HashMap<>();
 
-  ImagedCopies(Log log, Log image, long wallMillis) {
+  ImagedCopies(Log log, Log image, FoundHistories histories, long wallMillis) {
+    this.histories = histories;
     this.log = log;
     this.image = image;
     this.wallMillis = wallMillis;
@@ -66,7 +70,9 @@ final class ImagedCopies {
       }
       if (now == null || now.wallMillis() != then.wallMillis()) {
         if (evenIfGone) {
-          write(now == null ? then : then.numbered(numbers.nextClearBit(1)), piecesOf(then));
+          SetAsideCopy copy = now == null ? then : then.numbered(numbers.nextClearBit(1));
+          giveHistory(copy.number(), copy.wallMillis(), SharedHistory.ledgerOfCopy(then.number()));
+          write(copy, piecesOf(then));
         }
       } else if (!parts.isWhole(now) || (then.wasIntact() && !now.wasIntact())) {
         // Damage can undo an operator's decision either way, so a kept copy stays one.
@@ -82,10 +88,18 @@ final class ImagedCopies {
   void addReplica(GroupId group, Ledger source) {
     int number = numbers.nextClearBit(1);
     long bytes = source.contentBytes();
+    // A copy that is dated now counts as its group's present replica, and would take its history.
+    long madeMillis = wallMillis - 1;
+    giveHistory(number, madeMillis, group.number());
     write(
         new SetAsideCopy(
-            number, group, "", Cause.DECLARED_LOST, wallMillis, 0, bytes, false, 0, true, 0, ""),
+            number, group, "", Cause.DECLARED_LOST, madeMillis, 0, bytes, false, 0, true, 0, ""),
         piecesOf(source));
+  }
+
+  private void giveHistory(int number, long copyMillis, int ledgerInImage) {
+    histories.addOfCopy(number, copyMillis, image.ledger(Log.Namespace.HISTORY, ledgerInImage));
+    histories.save();
   }
 
   private List<Piece> piecesOf(SetAsideCopy copy) {

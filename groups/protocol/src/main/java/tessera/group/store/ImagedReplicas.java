@@ -9,6 +9,7 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.message.LogTrust;
 import tessera.group.message.Standing;
+import tessera.log.FoundHistories;
 import tessera.log.Ledger;
 import tessera.log.Lineage;
 import tessera.log.Log;
@@ -30,12 +31,15 @@ final class ImagedReplicas {
   private final boolean isLastLook;
   private final TombstoneStore tombstones;
   private final ImagedCopies copies;
+  private final FoundHistories histories;
 
   /**
    * @param isLastLook whether no later start will read this image. Only then is anything taken back
    *     that may have been erased on purpose, or it would return at every start
    */
-  ImagedReplicas(Log log, Log image, boolean isLastLook, ImagedCopies copies) {
+  ImagedReplicas(
+      Log log, Log image, boolean isLastLook, ImagedCopies copies, FoundHistories histories) {
+    this.histories = histories;
     this.log = log;
     this.image = image;
     this.isLastLook = isLastLook;
@@ -78,6 +82,21 @@ final class ImagedReplicas {
     }
   }
 
+  /**
+   * Offers the image's history to a replica that has begun another. The log of a replica can be
+   * whole, from a later checkpoint on, although the sectors with the key to its history were bad.
+   */
+  void offerHistory(GroupId id) {
+    stateIn(image.ledger(Log.Namespace.GROUP, id.number()))
+        .filter(then -> !then.isDeclaredLost() && !then.isFrozen())
+        .ifPresent(
+            then ->
+                histories.addFormer(
+                    id.number(),
+                    then.roster().era(),
+                    image.ledger(Log.Namespace.HISTORY, id.number())));
+  }
+
   private static boolean hasCountedNowhereSince(HardState then, HardState now) {
     return now.trust() == LogTrust.NONE
         && !now.isDeclaredLost()
@@ -104,9 +123,8 @@ final class ImagedReplicas {
     Ledger target = log.ledger(Log.Namespace.GROUP, id.number());
     target.copyFrom(source);
     Ledger beside = image.ledger(Log.Namespace.HISTORY, id.number());
-    byte[] history = beside.state();
-    if (history != null && !beside.wasDamaged()) {
-      log.ledger(Log.Namespace.HISTORY, id.number()).putState(history);
+    if (beside.state() != null && !beside.wasDamaged()) {
+      histories.putBack(id.number(), beside);
     }
     target.putState(requireNonNull(source.state()));
     LOG.warn("The log of group {} can be read again, and is taken back", id);
