@@ -86,12 +86,22 @@ final class ImageFiles {
 
   void remove(Bounds image) throws IOException {
     images.remove(image);
+    Files.deleteIfExists(waiverOf(image));
     Files.deleteIfExists(pathOf(image));
     for (long segment = image.firstSegment(); image.includes(segment); segment++) {
       if (!include(segment)) {
         Files.deleteIfExists(keptPathOf(segment));
       }
     }
+  }
+
+  boolean isLastWriteGivenUp(Bounds image) {
+    return Files.exists(waiverOf(image));
+  }
+
+  /** Returns the empty file that says that the image's last write is given up. */
+  Path waiverOf(Bounds image) {
+    return Path.of(pathOf(image) + ".last-write-given-up" + SUFFIX);
   }
 
   private Path keptPathOf(long segment) {

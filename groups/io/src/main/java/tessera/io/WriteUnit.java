@@ -1,5 +1,6 @@
 package tessera.io;
 
+import static tessera.runtime.Disk.MAX_WRITE_UNIT_BYTES;
 import static tessera.runtime.Disk.SECTOR_BYTES;
 
 import java.io.IOException;
@@ -14,9 +15,6 @@ import org.slf4j.LoggerFactory;
  * and what the operator declares.
  */
 public final class WriteUnit {
-  /** The smallest segment still holds sixteen batches that are padded to this. */
-  public static final int MAX_DECLARED_BYTES = 256 << 10;
-
   private static final Logger LOG = LoggerFactory.getLogger(WriteUnit.class);
 
   /** A larger unit costs so much padding that an operator must ask for it. */
@@ -30,7 +28,7 @@ public final class WriteUnit {
 
   /** Returns whether an operator may declare this unit. */
   public static boolean isValid(long bytes) {
-    return bytes >= SECTOR_BYTES && MAX_DECLARED_BYTES % bytes == 0;
+    return bytes >= SECTOR_BYTES && MAX_WRITE_UNIT_BYTES % bytes == 0;
   }
 
   /**

@@ -130,6 +130,9 @@ public final class Formats {
   /** Each era of a board has a random id, which clients send back. */
   public static final int ERA_IDS = 13;
 
+  /** A batch's mark lists its ledgers, so that an unreadable last write harms no others. */
+  public static final int LISTED_MARKS = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -17,8 +17,8 @@ import tessera.log.LedgerOperation.Kind;
  * written, and could otherwise destroy the end of the previous batch, which was acknowledged.
  */
 final class BatchBuilder {
-  /** One write, which fills the first bytes of its buffer. */
-  record Batch(long position, byte[] buffer, BatchHeader header) {
+  /** One write, which fills the first bytes of its buffer, and the manifest of its own frames. */
+  record Batch(long position, byte[] buffer, BatchHeader header, byte[] manifest) {
     int length() {
       return header.batchBytes();
     }
@@ -168,12 +168,12 @@ final class BatchBuilder {
             size - BatchHeader.BYTES - previousManifest.length,
             framesDigest);
     header.write(buffer, position);
-    var batch = new Batch(position, buffer, header);
+    var batch = new Batch(position, buffer, header, manifest.toBytes());
     buffer = spare != null ? spare : new byte[size];
     spare = null;
     position = nextSector(batch.end());
     previousEnd = batch.end();
-    previousManifest = manifest.toBytes();
+    previousManifest = batch.manifest();
     size = 0;
     limit = 0;
     framesDigest = 0;

@@ -5,6 +5,7 @@ import static tessera.runtime.Disk.MARK_SLOTS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 
@@ -14,8 +15,12 @@ final class FoundMarks {
 
   private final List<Slot> slots = new ArrayList<>();
   private final long begun;
+  private final WriteMarks marks;
+  private final List<Long> segments;
 
   FoundMarks(WriteMarks marks, List<Long> segments) {
+    this.marks = marks;
+    this.segments = segments;
     long copied = NO_BATCH;
     for (int number = 0; number < MARK_SLOTS; number++) {
       copied = Math.max(copied, marks.readCopy(number).orElse(NO_BATCH));
@@ -52,6 +57,25 @@ final class FoundMarks {
         && lost < MARK_SLOTS
         && latest(used) >= serial
         && latest(used) + lost <= serial + 1;
+  }
+
+  /** Returns whether the batch after this one was never synced, since its mark would show. */
+  boolean ruleOutOneAfter(long serial, LongPredicate mayHoldEnd) {
+    return ruleOutTwoAfter(serial - 1, mayHoldEnd);
+  }
+
+  /**
+   * Returns the listing of the batch with this serial number that covers these sectors. A discarded
+   * batch may have had the same number, and lain elsewhere.
+   */
+  Optional<WriteMarks.Listed> listingOf(long serial, List<Long> sectors, int unitBytes) {
+    return marks.listingsOf(serial, segments).stream()
+        .filter(
+            batch ->
+                sectors.get(0) >= batch.start()
+                    && sectors.get(sectors.size() - 1)
+                        < batch.end() + Math.floorMod(-LogOffset.offset(batch.end()), unitBytes))
+        .findFirst();
   }
 
   private static long latest(List<Slot> slots) {

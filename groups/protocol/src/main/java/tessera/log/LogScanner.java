@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Build;
 import tessera.base.Formats;
@@ -23,6 +24,9 @@ import tessera.runtime.Disk;
  * log it may hide the very batch that would prove an earlier one synced. If such a pair can be
  * hidden there, the end counts as lost, and not as torn. The {@link WriteMarks} usually settle
  * that, and also reveal such a pair if it is readable but destroyed.
+ *
+ * <p>A single last batch with bad sectors may be torn, or may have been synced and acknowledged
+ * just before a loss of power. It counts as lost too, unless its mark shows that it was not synced.
  */
 final class LogScanner {
   /** Receives the content of the log, in order. */
@@ -66,7 +70,11 @@ final class LogScanner {
   private boolean hasGarbageAtEnd;
   private final List<Long> spoiledAhead = new ArrayList<>();
 
-  LogScanner(Disk disk, Build reader, Listener listener) {
+  /** Whether an operator has said that an unreadable end counts as torn, unless it was synced. */
+  private final boolean isLastWriteGivenUp;
+
+  LogScanner(Disk disk, Build reader, boolean isLastWriteGivenUp, Listener listener) {
+    this.isLastWriteGivenUp = isLastWriteGivenUp;
     this.reader = reader;
     this.disk = disk;
     this.listener = listener;
@@ -117,10 +125,22 @@ final class LogScanner {
       if (salt != null && first == null) {
         first = BatchHeader.read(bytes, LogOffset.of(segment, 0), reader);
       } else if (salt != null && first != null && salt != first.salt()) {
-        throw new UnreadableLogException("the data directory mixes segments of different logs");
+        BatchHeader other = BatchHeader.read(bytes, LogOffset.of(segment, 0), reader);
+        if (other.serial() > 0 || first.serial() > 0 || !hasOnlyFirstBatch()) {
+          throw new UnreadableLogException("the data directory mixes segments of different logs");
+        }
+        first = other; // The first batch was once unreadable, so the log began anew.
       }
     }
     return first != null ? first : searchForHeader();
+  }
+
+  /** A log's first batch is empty, and takes one sector. */
+  private boolean hasOnlyFirstBatch() {
+    int sectorBytes = disk.sectorBytes();
+    int restBytes = disk.sizeOf(oldestSegment()) - (1 + Disk.MARK_SLOTS) * sectorBytes;
+    return restBytes > 0
+        && skipZeros(disk.readNow(oldestSegment(), sectorBytes, restBytes), 0) == restBytes;
   }
 
   private @Nullable BatchHeader searchForHeader() {
@@ -255,16 +275,19 @@ final class LogScanner {
             each >= LogOffset.segment(syncedThrough)
                 && (each <= LogOffset.segment(last.position()) || !isBlank(each, 0));
     long foundSerial = judgedSerial;
+    long endOfPrevious = syncedThrough;
     lastSynced = Math.max(foundSerial, marks.begun() - 1);
-    if (!unreadableFrom(syncedThrough, header.segmentBytes()).isEmpty()) {
+    List<Long> unreadableTail = unreadableFrom(syncedThrough, header.segmentBytes());
+    if (!unreadableTail.isEmpty()) {
       // Only a loss of power can have torn them, and that also takes the boot mark.
       lastSynced = Math.max(lastSynced, disk.bootMark().batch() > 0 ? disk.bootMark().batch() : -1);
     }
     boolean isLossProven = lastSynced > judgedSerial;
     boolean mayHidePair =
-        unreadable.size() > (last.isWhole() ? 1 : 0)
+        !isLastWriteGivenUp
+            && unreadable.size() > (last.isWhole() ? 1 : 0)
             && !marks.ruleOutTwoAfter(judgedSerial, mayHoldEnd)
-            && mayHaveBatchFrom(position);
+            && mayHaveBatchFrom(position, header.segmentBytes());
     if (mayHidePair || (isLossProven && !unreadable.isEmpty())) {
       // The sectors may be readable again later, so no serial number in them may be used again.
       long resumed = LogOffset.of(Math.max(sound, segmentAfter(unreadable)), 0);
@@ -277,6 +300,19 @@ final class LogScanner {
       reportBlindFlaw();
       judgedSerial = Math.max(judgedSerial + 1, marks.begun());
       position = Math.max(position, LogOffset.of(sound, 0));
+    } else if (!unreadableTail.isEmpty()
+        && !isLastWriteGivenUp
+        && !marks.ruleOutOneAfter(judgedSerial, mayHoldEnd)
+        && (!last.isWhole() || mayHaveBatchFrom(position, header.segmentBytes()))) {
+      WriteMarks.Listed listed =
+          marks.listingOf(judgedSerial + 1, unreadableTail, disk.writeUnitBytes()).orElse(null);
+      if (reportLastWriteLost(listed)) {
+        // The image must keep this segment's marks, and so the log leaves the segment.
+        position =
+            LogOffset.of(
+                Math.max(segmentAfter(unreadableTail), LogOffset.segment(position) + 1), 0);
+        endOfPrevious = listed == null ? syncedThrough : listed.end();
+      }
     }
     if (judgedSerial > foundSerial) {
       flawsEnd = Long.MAX_VALUE;
@@ -287,18 +323,46 @@ final class LogScanner {
     }
     long resumedAt = position;
     unreadable.stream().filter(sector -> sector >= resumedAt).forEach(spoiledAhead::add);
-    return tail(header.salt(), header.segmentBytes(), position, syncedThrough);
+    return tail(header.salt(), header.segmentBytes(), position, endOfPrevious);
+  }
+
+  /**
+   * Reports the ledgers of the unreadable last batch, or all if no mark lists them. The next batch
+   * passes that on to later recoveries, by its manifest or by the serial numbers that it skips.
+   *
+   * @return false if the batch was empty, so that nothing is lost
+   */
+  private boolean reportLastWriteLost(WriteMarks.@Nullable Listed listed) {
+    if (listed == null) {
+      reportBlindFlaw();
+      judgedSerial += 2;
+      return true;
+    }
+    BatchManifest.Listing listing = BatchManifest.read(listed.manifest());
+    if (listing.lines().isEmpty()) {
+      return false;
+    }
+    startManifest(listing.batchOffset());
+    for (BatchManifest.Line line : listing.lines()) {
+      manifest.add(line.key(), line.length());
+      listener.onFlaw(line.key());
+    }
+    judgedSerial++;
+    return true;
   }
 
   /**
    * Returns false if every place at which the next batch can begin is readable and blank. That
    * batch was then never synced, and so no later one was begun.
    */
-  private boolean mayHaveBatchFrom(long position) {
+  private boolean mayHaveBatchFrom(long position, int segmentBytes) {
     long segment = LogOffset.segment(position);
     int offset = LogOffset.offset(position);
-    return !isBlank(segment, offset + Math.floorMod(-offset, disk.sectorBytes()))
-        || !isBlank(segment, offset + Math.floorMod(-offset, disk.writeUnitBytes()))
+    // The process that wrote it may have had another write unit.
+    return IntStream.iterate(
+                disk.sectorBytes(), unit -> unit <= Disk.MAX_WRITE_UNIT_BYTES, unit -> 2 * unit)
+            .map(unit -> offset + Math.floorMod(-offset, unit))
+            .anyMatch(start -> start < segmentBytes && !isBlank(segment, start))
         || segments.stream().anyMatch(later -> later > segment && !isBlank(later, 0));
   }
 

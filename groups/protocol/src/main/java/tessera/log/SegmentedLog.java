@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -128,13 +127,24 @@ public final class SegmentedLog implements Log {
       Clock clock,
       RandomGenerator random,
       Metrics metrics) {
+    return recover(disk, build, settings, false, clock, random, metrics);
+  }
+
+  private static SegmentedLog recover(
+      Disk disk,
+      Build build,
+      LogSettings settings,
+      boolean isLastWriteGivenUp,
+      Clock clock,
+      RandomGenerator random,
+      Metrics metrics) {
     var recovery = new LogRecovery(disk.segments(), settings.length().maxRecords());
-    var scanner = new LogScanner(disk, build, recovery);
+    var scanner = new LogScanner(disk, build, isLastWriteGivenUp, recovery);
     LogTail tail = scanner.scan(random.nextLong(), settings.segmentBytes());
     Optional<LogRecovery> again = recovery.secondPass();
     if (again.isPresent()) {
       recovery = again.get();
-      scanner = new LogScanner(disk, build, recovery);
+      scanner = new LogScanner(disk, build, isLastWriteGivenUp, recovery);
       tail = scanner.scan(tail.salt(), tail.segmentBytes());
     }
     for (long sector : scanner.spoiledAhead()) {
@@ -186,12 +196,19 @@ public final class SegmentedLog implements Log {
 
   /** Reads the images, newest first. This blocks on the disk, so only a start may call it. */
   public List<LogImage> readImages(Build build) {
-    Function<Disk, SegmentedLog> recover =
-        image -> recover(image, build, settings, new Clock(), () -> 0, new Metrics());
     return disk.images().all().stream()
         .sorted(Comparator.comparingLong(LogImage::endOf).thenComparing(Bounds::batches).reversed())
-        .map(bounds -> LogImage.read(disk, bounds, salt, recover))
+        .map(bounds -> readImage(bounds, build))
         .toList();
+  }
+
+  private LogImage readImage(Bounds bounds, Build build) {
+    boolean isGivenUp = disk.images().isLastWriteGivenUp(bounds);
+    return LogImage.read(
+        disk,
+        bounds,
+        salt,
+        image -> recover(image, build, settings, isGivenUp, new Clock(), () -> 0, new Metrics()));
   }
 
   /** Removes an image, once all that has been taken from it is synced. */

@@ -25,6 +25,11 @@ public interface Disk {
   /** The sector of current devices, and the page and block of the usual kernel and file systems. */
   int SECTOR_BYTES = 4 << 10;
 
+  /**
+   * The largest write unit. The smallest segment still holds sixteen batches that are padded to it.
+   */
+  int MAX_WRITE_UNIT_BYTES = 256 << 10;
+
   /** The number of sectors that hold a {@link Mark}, at the end of a segment and in the copy. */
   int MARK_SLOTS = 2;
 

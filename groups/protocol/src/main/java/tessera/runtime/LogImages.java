@@ -52,6 +52,14 @@ public interface LogImages {
    */
   Disk open(Bounds image);
 
+  /**
+   * Returns whether an operator has said to do without the image's last write, if that stays
+   * unreadable. Nobody can tell whether it was synced.
+   */
+  default boolean isLastWriteGivenUp(Bounds image) {
+    return false;
+  }
+
   /** Removes an image, and the deleted segments that no other image includes. */
   void remove(Bounds image);
 }

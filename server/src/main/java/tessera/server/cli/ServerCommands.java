@@ -13,7 +13,10 @@ import tools.jackson.databind.node.ObjectNode;
  * The subcommands of {@code tessera server}. Without a subcommand, {@link ServerCommand} runs a
  * server.
  */
-@Command(name = "server", description = "Manages the fleet's servers.")
+@Command(
+    name = "server",
+    description = "Manages the fleet's servers.",
+    subcommands = GiveUpCommand.class)
 public final class ServerCommands {
   private static final String DETACH = "Returns at once, and does not wait until it is empty.";
   private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(30);

@@ -47,7 +47,8 @@ final class TroubleReport {
     }
     out.println(
         "Bring back what they wait for. Failing that, see `tessera board vouch --help` and"
-            + " `tessera board accept-loss --help`.");
+            + " `tessera board accept-loss --help`. If servers have logged unreadable sectors, first"
+            + " restart them, and see `tessera server give-up-last-write --help`.");
     if (having(Report.Replica.SHORT_OF_MEMORY).findAny().isPresent()) {
       out.println(
           "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");

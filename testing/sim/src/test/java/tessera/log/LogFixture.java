@@ -1,6 +1,7 @@
 package tessera.log;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,6 +69,13 @@ final class LogFixture {
     clock.advance(now, 0);
     metrics = new Metrics();
     log = SegmentedLog.recover(disk, settings, clock, random, metrics);
+  }
+
+  /** Restarts without the unreadable last write, and returns the newest image of the log. */
+  Log giveUpLastWrite() {
+    disk.giveUpLastWrites();
+    restart();
+    return requireNonNull(log.readImages(Build.named("")).get(0).log());
   }
 
   /** Another log on a copy of this disk, which gives up no history. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tessera.base.Formats;
 import tessera.base.UnknownFormatException;
 import tessera.log.Log.Namespace;
+import tessera.runtime.Disk;
 import tessera.sim.world.SimulatedDisk;
 
 /** Tests the log's recovery from torn writes and from corrupt disks. */
@@ -37,17 +38,19 @@ final class LogRecoveryTest {
   }
 
   @Test
-  void oneUnreadableSectorAfterTheLastBatchIsATornWrite() {
+  void oneUnreadableSectorAfterTheLastBatchIsATornWriteOnlyOnceItIsGivenUp() {
     appendAndSync(1, "kept");
     appendAndSync(1, "torn");
     spoilSectors("torn", 1);
 
     rig.restart();
+    assertThat(rig.group(1).wasDamaged()).isTrue();
     appendAndSync(1, "next");
-    rig.restart();
+    Ledger imaged = rig.giveUpLastWrite().ledger(Log.Namespace.GROUP, 1);
 
     assertThat(replay(rig.group(1))).containsExactly("kept", "next");
-    assertThat(rig.group(1).wasDamaged()).isFalse();
+    assertThat(replay(imaged)).containsExactly("kept");
+    assertThat(imaged.wasDamaged()).isFalse();
   }
 
   @Test
@@ -102,24 +105,29 @@ final class LogRecoveryTest {
   }
 
   @Test
-  void aLastWriteIsTornHoweverManyOfItsSectorsAreUnreadable() {
+  void aLastWriteCostsNoOtherLedgerHoweverManyOfItsSectorsAreUnreadable() {
     appendAndSync(1, "kept");
     for (int round = 1; round <= 6; round++) {
+      var unused = rig.inNewestFormat();
       appendAndSync(1, "torn" + "x".repeat(2 * rig.disk.sectorBytes()));
       spoilSectors("torn", 3);
       if (round > 2) {
-        rig.disk.loseMark(slotOfLatestMark());
+        // The copy of the mark still lists the write.
+        int slotBytes = (Disk.MARK_SLOTS - slotOfLatestMark()) * rig.disk.sectorBytes();
+        rig.disk
+            .segments()
+            .forEach(it -> rig.disk.spoilSector(it, rig.disk.sizeOf(it) - slotBytes));
       }
 
       rig.restart();
-      assertThat(damaged()).isEmpty();
+      assertThat(damaged()).containsExactly(1);
       appendAndSync(2, "next");
     }
 
     rig.restart();
     assertThat(replay(rig.group(1))).containsExactly("kept");
     assertThat(replay(rig.group(2))).hasSize(6);
-    assertThat(damaged()).isEmpty();
+    assertThat(damaged()).containsExactly(1);
   }
 
   @Test

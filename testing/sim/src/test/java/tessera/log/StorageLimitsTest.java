@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shows how far the harm goes of the faults that no log can withstand. */
 final class StorageLimitsTest {
@@ -31,23 +30,6 @@ final class StorageLimitsTest {
 
     assertThat(rig.log.ledgers(Log.Namespace.GROUP)).isEmpty();
     assertThat(rig.group(1).state()).as("what would let its replica vote").isNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an unreadable last batch looks like a torn one, and is overwritten",
-      withExceptions = AssertionError.class)
-  void aLastBatchThatIsUnreadableAfterALossOfPowerComesBack() {
-    rig.group(1).append(2, bytes("last"));
-    rig.sync();
-    rig.disk.spoilSector(0, LogOffset.offset(rig.find("last")));
-    rig.restart();
-    rig.settle();
-
-    rig.disk.recoverSectors();
-
-    rig.restart();
-    assertThat(replay(rig.group(1))).containsExactly("confirmed", "last");
   }
 
   @Test

@@ -25,7 +25,7 @@ final class WriteMarksTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aWriteThatLeavesSeveralSectorsUnreadableIsTornWhereverItLies(boolean isOldFormat) {
+  void aWriteThatLeavesSeveralSectorsUnreadableCanBeGivenUpWhereverItLies(boolean isOldFormat) {
     begin(isOldFormat);
     while (written.size() < BATCHES) {
       long torn = append();
@@ -35,8 +35,10 @@ final class WriteMarksTest {
 
       copy.restart();
 
-      assertThat(copy.group(1).wasDamaged()).as("batch %d", written.size()).isFalse();
-      assertThat(replay(copy.group(1))).isEqualTo(written.subList(0, written.size() - 1));
+      assertThat(copy.group(1).wasDamaged()).as("batch %d", written.size()).isTrue();
+      Ledger imaged = copy.giveUpLastWrite().ledger(Log.Namespace.GROUP, 1);
+      assertThat(imaged.wasDamaged()).as("batch %d", written.size()).isFalse();
+      assertThat(replay(imaged)).isEqualTo(written.subList(0, written.size() - 1));
     }
   }
 

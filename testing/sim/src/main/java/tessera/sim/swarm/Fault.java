@@ -67,6 +67,9 @@ enum Fault {
   WIPED_LANE(LaneFaults::wipeLane),
   OLD_LANE(LaneFaults::ageLane),
   OTHER_BUILD(Upgrades::swapBuild),
+  UNREADABLE_WRITE(UnreadableWrites::onOneDisk),
+  RECOVERING_WRITES(UnreadableWrites::untilTheyRecover),
+  ABANDONED_WRITES(UnreadableWrites::untilTheyAreGivenUp),
   UPGRADE(Upgrades::upgradeAll);
 
   /** The operator's commands, weighted towards those that change a roster. */
@@ -101,6 +104,10 @@ enum Fault {
 
   /** The faults that are added to a seed to make its transfers, syncs and reads take long. */
   static final List<Fault> SLOW = List.of(DISTANT_SERVERS, NARROW_LINK, SLOW_DISK, READ_ERRORS);
+
+  /** The faults that are added to a seed to leave the last write of a log unreadable. */
+  static final List<Fault> LAST_WRITES =
+      List.of(UNREADABLE_WRITE, RECOVERING_WRITES, ABANDONED_WRITES);
 
   /** The faults that are added to a seed whose servers have several lanes. */
   static final List<Fault> OF_LANES = List.of(MORE_LANES, RESIZED_MACHINE, WIPED_LANE, OLD_LANE);

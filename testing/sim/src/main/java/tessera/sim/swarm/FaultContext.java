@@ -51,6 +51,7 @@ final class FaultContext {
   private final Map<ServerId, List<SimulatedFolder.Image>> images = new HashMap<>();
   private final FaultTrigger lookout;
   private long truceEndNanos;
+  private Runnable owed = () -> {};
   private int era;
   private boolean isOver;
 
@@ -94,6 +95,18 @@ final class FaultContext {
             });
   }
 
+  /** Like {@link #later}, but the step is run at once if all faults are cancelled before then. */
+  void owe(long delayNanos, Runnable step) {
+    owed = step;
+    later(delayNanos, this::payDebt);
+  }
+
+  private void payDebt() {
+    Runnable step = owed;
+    owed = () -> {};
+    step.run();
+  }
+
   /**
    * Like {@link #later}, but runs the step at the next trigger point, with the server on which it
    * occurred. Only one step can wait in this way at a time.
@@ -121,6 +134,7 @@ final class FaultContext {
   }
 
   private void callOffFaults(long durationNanos) {
+    payDebt();
     era++;
     replacements.endAwake();
     truceEndNanos = fleet.world().nanos() + durationNanos;

@@ -209,6 +209,17 @@ record Swarm(
     return with(layout, all);
   }
 
+  /**
+   * Returns the same swarm with unreadable last writes, unless its one fault needs a quiet fleet.
+   */
+  Swarm withUnreadableWrites() {
+    var all = new ArrayList<>(faults);
+    if (all.size() > 1) {
+      all.addAll(Fault.LAST_WRITES);
+    }
+    return with(layout, all);
+  }
+
   /** Returns the same swarm with mixed builds, unless its one fault needs a quiet fleet. */
   Swarm withUpgrades() {
     var all = new ArrayList<>(faults);

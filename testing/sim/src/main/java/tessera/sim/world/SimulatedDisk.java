@@ -85,6 +85,10 @@ public final class SimulatedDisk implements Disk {
   private final SimulatedArchive archive =
       new SimulatedArchive(this::freeBytes, () -> this.capacityBytes);
   private Extent lastWrite = Extent.NONE;
+
+  /** The write that a power loss has interrupted, until another is synced. */
+  private Extent tornWrite = Extent.NONE;
+
   private LongConsumer lossListener = segment -> {};
   private long crashes;
   private boolean stalled;
@@ -98,6 +102,7 @@ public final class SimulatedDisk implements Disk {
   private final Set<Long> damaged = new TreeSet<>();
 
   private final Set<LogImages.Bounds> logImages = new LinkedHashSet<>();
+  private final Set<LogImages.Bounds> givenUp = new LinkedHashSet<>();
 
   /** The segments that the log has deleted, and that one of its images includes. */
   private final TreeMap<Long, File> deleted = new TreeMap<>();
@@ -250,10 +255,12 @@ public final class SimulatedDisk implements Disk {
           file.put(offset, bytes, 0, bytes.length);
           file.syncedEnd = Math.max(file.syncedEnd, offset + bytes.length);
           lastWrite = new Extent(segment, offset, bytes.length);
+          tornWrite = Extent.NONE;
           synced.run();
         },
         () -> {
           tear(file, offset, bytes);
+          tornWrite = new Extent(segment, offset, bytes.length);
           torn.run();
         });
   }
@@ -350,7 +357,13 @@ public final class SimulatedDisk implements Disk {
       }
 
       @Override
+      public boolean isLastWriteGivenUp(Bounds image) {
+        return givenUp.contains(image);
+      }
+
+      @Override
       public void remove(Bounds image) {
+        givenUp.remove(image);
         logImages.remove(image);
         deleted.keySet().removeIf(segment -> !isInLogImage(segment));
       }
@@ -576,6 +589,36 @@ public final class SimulatedDisk implements Disk {
         .forEach(sector -> spoilSector(sector.segment(), sector.offset()));
   }
 
+  /** Makes sectors of the last write unreadable, whether it was torn or synced. */
+  public void spoilLastWrite() {
+    if (!spoilTornWrite()) {
+      spoilSome(lastWrite);
+    }
+  }
+
+  /** Makes sectors of the last write unreadable if it was torn, and returns whether it was. */
+  public boolean spoilTornWrite() {
+    spoilSome(tornWrite);
+    return !tornWrite.equals(Extent.NONE);
+  }
+
+  private void spoilSome(Extent write) {
+    if (files.containsKey(write.segment)) {
+      int one = write.offset + random.nextInt(write.length);
+      spoilSector(write.segment, one);
+      for (int at = write.offset; at < write.offset + write.length; at += sectorBytes) {
+        if (random.nextBoolean()) {
+          spoilSector(write.segment, at);
+        }
+      }
+    }
+  }
+
+  /** Does what the operator's command does to a stopped server's images. */
+  public void giveUpLastWrites() {
+    givenUp.addAll(logImages);
+  }
+
   /** Gives each unreadable sector the content back that it had. */
   public void recoverSectors() {
     for (Map<Long, File> some : List.of(files, deleted)) {
@@ -656,6 +699,8 @@ public final class SimulatedDisk implements Disk {
     files.clear();
     deleted.clear();
     logImages.clear();
+    givenUp.clear();
+    tornWrite = Extent.NONE;
     archive.restore(Map.of());
     marks.clear();
     damaged.clear();
