@@ -203,21 +203,54 @@ final class ViewChangeTest extends GroupScenario {
 
   @Test
   void aLateReportBeginsTheRecheckAgain() {
-    beginWithENextInLine();
-    fleet.crash(D);
-    runUntilNext(E, VIEWS_PROPOSED);
-    fleet.server(G).stallDisk(true);
-    fleet.server(H).stallDisk(true);
-    fleet.runFor(ofMillis(100));
-    network.hold(F, E);
-    fleet.server(G).stallDisk(false);
-    fleet.runFor(ofMillis(100)); // E has its quorum, and waits for F's answer to its recheck.
+    holdAnswerOfFWhileHIsLate();
 
     fleet.server(H).stallDisk(false);
     runUntilNext(E, RECHECKS_RESTARTED);
     network.repair(E, F);
     fleet.runUntil(() -> board.hasView(E, F, G, H));
 
+    assertThat(count(VIEWS_PROPOSED)).isOne();
+    recover();
+  }
+
+  @Test
+  void anAnswerToAnEarlierRecheckCompletesNoQuorum() {
+    holdAnswerOfFWhileHIsLate();
+    network.hold(E, F);
+    network.hold(E, H);
+    fleet.server(H).stallDisk(false);
+    runUntilNext(E, RECHECKS_RESTARTED);
+
+    // E and G answer the second round. F's answer is from before H's report.
+    network.repairOneWay(F, E);
+    fleet.runFor(MOMENT);
+    assertThat(count(QUORUM_PROVEN)).isZero();
+
+    network.repair(E, F);
+    fleet.runFor(MOMENT);
+    assertThat(count(E, QUORUM_PROVEN)).isOne();
+    assertThat(count(VIEWS_PROPOSED)).isOne();
+    recover();
+  }
+
+  @Test
+  void noViewNamesANewLogUntilAQuorumHasThatOnDisk() {
+    begin(THREE);
+    confirmVia(D);
+    fleet.wipe(F);
+    fleet.restart(F);
+    runUntilNext(D, VIEWS_PROPOSED);
+    network.hold(E, D);
+    fleet.runFor(MOMENT); // E has synced its promise, and its report is on the way.
+
+    fleet.server(E).stallDisk(true);
+    network.repair(E, D);
+    fleet.runFor(ofMillis(500));
+    assertThat(count(QUORUM_PROVEN)).isZero();
+
+    fleet.server(E).stallDisk(false);
+    fleet.runUntil(() -> board.on(F).status() == Group.Status.MEMBER);
     assertThat(count(VIEWS_PROPOSED)).isOne();
     recover();
   }
@@ -262,6 +295,19 @@ final class ViewChangeTest extends GroupScenario {
     begin(FIVE);
     network.cut(D, E);
     fleet.runFor(ofSeconds(1));
+  }
+
+  /** Leaves E with reports from F and G, waiting for F's answer to its first recheck. */
+  private void holdAnswerOfFWhileHIsLate() {
+    beginWithENextInLine();
+    fleet.crash(D);
+    runUntilNext(E, VIEWS_PROPOSED);
+    fleet.server(G).stallDisk(true);
+    fleet.server(H).stallDisk(true);
+    fleet.runFor(ofMillis(100));
+    network.hold(F, E);
+    fleet.server(G).stallDisk(false);
+    fleet.runFor(ofMillis(100));
   }
 
   /** Who led each of the views that the member has delivered. */
