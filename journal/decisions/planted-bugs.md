@@ -9,7 +9,7 @@ A simulator that passes proves little until it is known to fail on broken code. 
 patches. `testing/sim/bugs/run` compiles the files that a patch changes against one finished build, puts those classes first
 on the class path, and runs random seeds from 1 on, until five have failed. This takes about a second for each bug, where the Maven
 build that it replaced took more than ten. Using patches instead of flags keeps the bugs out of production code, and a test checks
-that the patches still apply and compile.
+that the patches still apply and compile. A bug that random seeds miss instead [names the scenario](view-change-guards.md) that must fail.
 
 ## Results
 
