@@ -115,6 +115,10 @@ public final class AdminClient {
       return new Response(
           status, JsonMapper.shared().readTree(in == null ? InputStream.nullInputStream() : in));
     } catch (JacksonException e) {
+      if (status >= 500) {
+        // A proxy answers with a page of its own while the server behind it restarts.
+        return new Response(status, JsonMapper.shared().missingNode());
+      }
       throw new StartupException(url + " does not answer as a Tessera server does");
     }
   }
