@@ -72,10 +72,10 @@ final class OriginBackup {
     for (BackupManifest.Entry board : boards) {
       String name = board.spec().name();
       Report.Provenance found = traced.get(name);
-      Report.Provenance.Moves moves =
-          found != null && isOnBranch(board, found) ? found.moves() : null;
-      if (moves != null) {
-        tallies.add(name, board.seq(), moves);
+      if (found == null || !isOnBranch(board, found)) {
+        tallies.onUnknown();
+      } else if (found.moves() != null) {
+        tallies.add(name, board.seq(), found.moves());
       } else if (!RecoveredName.mayMatch(name)) {
         tallies.onUnknown();
       }
