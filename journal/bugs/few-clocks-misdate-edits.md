@@ -16,6 +16,9 @@ Two cases cannot be decided. If all clocks that a server hears go back, it sees 
 
 If one of those two was set while the server listened, the steady one wins: each clock also votes with its first reading, carried forward by its monotonic clock. That is wrong only if both began ahead and one has been corrected, which takes two faults instead of one.
 
+What cannot be decided is no longer guessed. If the clocks are tied, and the tie-breakers are silent or contradict each other, the edit gets no `time`. After a board's time is set back, its edits are marked as uncertain until it has reached its former time.
+Leaving those times out was rejected, since one minute under clocks that were a year ahead would cost a year of times. The mark is the sign of the stored view, because that number is already in the archive, in backups and on the wire. A negative time would have made the edit look expired to any code that missed the sign.
+
 ## Test
 
 `EditTimesTest`. `AgreedTimes` allows a decrease only once two clocks have been wrong together, in one direction.

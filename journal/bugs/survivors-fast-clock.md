@@ -13,7 +13,7 @@ Without other members, a server used only its own clock and the edit's `at`, whi
 
 ## Fix
 
-Such a server takes the median of all the clocks that it hears. A replica compares the date of a loss with the moment at which it learned of the loss, and not with the present.
+Such a server takes the median of all the clocks that any of its lanes hears (`HeardClocks`). The first fix used only the lane's own failure detector, which may hear no server beyond the board's roster, and so passed with one lane and failed with two. A replica compares the date of a loss with the moment at which it learned of the loss, and not with the present.
 
 ## Test
 
@@ -26,6 +26,3 @@ A sole survivor reads its neighbours' clocks for each edit.
 ## What is left
 
 A replica that joins or restarts learns of the loss anew. It can then answer `beforeLoss` to an edit that was sent before that moment and before the wrong date, which costs its client a resend.
-
-The first case still shows on real servers with two lanes, and passes with one. Each lane has its own failure detector, which may hear no server beyond the board's roster. The lanes would have to share the clocks that they hear, which has not been tried.
-`OpenRecoveryIssuesTest.aSoleSurvivorsFastClockDatesNoEditOnAnyLane` is expected to fail.

@@ -172,6 +172,8 @@ export interface Applied<Op> extends Held<Op> {
   readonly view: number;
   /** When the board applied it, in Unix milliseconds. Edits of earlier releases have none. */
   readonly time?: number;
+  /** Present if the board's time has been set back, and has yet to reach its former time. */
+  readonly timeUncertain?: boolean;
   /** The other boards of a multi-board edit. */
   readonly with: readonly string[];
 }

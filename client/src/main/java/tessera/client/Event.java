@@ -16,8 +16,8 @@ public sealed interface Event {
   /**
    * One edit's operations on this board, the hash after them, and the edit's other boards.
    *
-   * @param time when the board applied it, in Unix milliseconds, or 0 if a release that recorded no
-   *     times did
+   * @param time when the board applied it, in Unix milliseconds, or 0 if that is not known
+   * @param isTimeUncertain whether the board's time had been set back, and had yet to catch up
    */
   record Applied(
       String board,
@@ -29,8 +29,24 @@ public sealed interface Event {
       long n,
       String ops,
       List<String> with,
-      long time)
+      long time,
+      boolean isTimeUncertain)
       implements Event {
+    /** Makes an edit whose time is not in doubt. */
+    public Applied(
+        String board,
+        long seq,
+        String hash,
+        long view,
+        String subject,
+        String client,
+        long n,
+        String ops,
+        List<String> with,
+        long time) {
+      this(board, seq, hash, view, subject, client, n, ops, with, time, false);
+    }
+
     /** Makes an edit without a time. */
     public Applied(
         String board,

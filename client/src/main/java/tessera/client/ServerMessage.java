@@ -21,6 +21,7 @@ final class ServerMessage {
   long retryAfterMillis;
   String sooner = "";
   long timeMillis;
+  boolean isTimeUncertain;
   long expiresAtMillis;
   boolean knowsFollows;
   boolean isBeforeLoss;
@@ -86,7 +87,8 @@ final class ServerMessage {
   }
 
   Event.Applied toApplied() {
-    return new Event.Applied(board, seq, hash, view, subject, client, n, ops, with, timeMillis);
+    return new Event.Applied(
+        board, seq, hash, view, subject, client, n, ops, with, timeMillis, isTimeUncertain);
   }
 
   private static ServerMessage object(JsonReader in) {
@@ -112,6 +114,7 @@ final class ServerMessage {
       case "retryAfterMs" -> retryAfterMillis = in.integer();
       case "try" -> sooner = in.string();
       case "time" -> timeMillis = in.integer();
+      case "timeUncertain" -> isTimeUncertain = in.verbatim().equals("true");
       case "expiresAt" -> expiresAtMillis = in.integer();
       case "seqs" -> seqs = in.integers();
       case "appliedAs" -> appliedN = object(in).n;

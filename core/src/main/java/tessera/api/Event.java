@@ -69,7 +69,8 @@ public sealed interface Event {
   /**
    * One applied edit: this board's part, the hash after it, and the edit's other boards.
    *
-   * @param timeMillis the board's time when it was applied, or 0 if a release without times did so
+   * @param timeMillis the board's time when it was applied, or 0 if it has none
+   * @param isTimeUncertain whether the board's time had been set back, and had yet to catch up
    */
   record Edit(
       String board,
@@ -81,8 +82,51 @@ public sealed interface Event {
       long n,
       byte[] opsJson,
       List<String> with,
-      long timeMillis)
+      long timeMillis,
+      boolean isTimeUncertain)
       implements Event {
+    /** Makes an edit from its {@link #storedView()}. */
+    public Edit(
+        String board,
+        long seq,
+        StateHash hash,
+        long storedView,
+        String subject,
+        String client,
+        long n,
+        byte[] opsJson,
+        List<String> with,
+        long timeMillis) {
+      this(
+          board,
+          seq,
+          hash,
+          storedView < 0 ? ~storedView : storedView,
+          subject,
+          client,
+          n,
+          opsJson,
+          with,
+          timeMillis,
+          storedView < 0);
+    }
+
+    /**
+     * In every encoding a negative view marks an uncertain time, which costs other edits nothing.
+     */
+    public static long storedView(long view, boolean isTimeUncertain) {
+      return isTimeUncertain ? ~view : view;
+    }
+
+    /** An edit without a time, or with an uncertain one, may be of any age. */
+    public boolean isSurelyBefore(long millis) {
+      return timeMillis != 0 && !isTimeUncertain && timeMillis < millis;
+    }
+
+    public long storedView() {
+      return storedView(view, isTimeUncertain);
+    }
+
     public EditId id() {
       return new EditId(subject, client, n);
     }
@@ -94,7 +138,7 @@ public sealed interface Event {
     /** Returns the same edit under another name and number. */
     public Edit at(String otherBoard, long otherSeq) {
       return new Edit(
-          otherBoard, otherSeq, hash, view, subject, client, n, opsJson, with, timeMillis);
+          otherBoard, otherSeq, hash, storedView(), subject, client, n, opsJson, with, timeMillis);
     }
   }
 

@@ -93,7 +93,7 @@ public final class EventCodec {
 
   static void writeUntimedEdit(Event.Edit edit, Encoder out) {
     writeHash(edit.hash(), out.string(edit.board()).number(edit.seq()));
-    out.number(edit.view()).string(edit.subject()).string(edit.client());
+    out.number(edit.storedView()).string(edit.subject()).string(edit.client());
     out.number(edit.n()).bytes(edit.opsJson()).list(edit.with(), (board, to) -> to.string(board));
   }
 

@@ -56,7 +56,7 @@ public sealed interface HistoryItem {
     @Override
     public byte[] toBytes() {
       var out = new Encoder().number(0).number(edit.seq());
-      out.fixed64(edit.hash().high()).fixed64(edit.hash().low()).number(edit.view());
+      out.fixed64(edit.hash().high()).fixed64(edit.hash().low()).number(edit.storedView());
       out.string(edit.subject()).string(edit.client()).number(edit.n()).bytes(edit.opsJson());
       out.list(edit.with(), (board, to) -> to.string(board));
       return out.number(edit.timeMillis()).toBytes();

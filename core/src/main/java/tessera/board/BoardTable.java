@@ -79,6 +79,10 @@ public final class BoardTable {
             new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock));
   }
 
+  public HeardClocks heardClocks() {
+    return resources.majorityClock().heard();
+  }
+
   /**
    * Runs the recovery of the server's log, which opens the boards that are in it.
    *

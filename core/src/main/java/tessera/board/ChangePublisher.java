@@ -36,10 +36,11 @@ final class ChangePublisher implements BoardContent.Observer {
     // An edit that is recorded must have the hash that any earlier delivery gave it.
     StateHash hash =
         history.isBeingImported(content.seq()) ? content.state().hash() : content.hashAsLogged();
-    history.onApplied(content.seq(), content.timeMillis(), hash, view, part);
+    long storedView = content.storedView(view);
+    history.onApplied(content.seq(), content.editMillis(), hash, storedView, part);
     if (watchers.size() > 0) {
       watchers.onEdit(
-          part.toEvent(content.name(), content.seq(), hash, view, content.timeMillis()));
+          part.toEvent(content.name(), content.seq(), hash, storedView, content.editMillis()));
     }
   }
 

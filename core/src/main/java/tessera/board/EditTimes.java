@@ -2,6 +2,7 @@ package tessera.board;
 
 import tessera.base.Formats;
 import tessera.board.machine.BoardMessage;
+import tessera.board.machine.Timestamps;
 import tessera.board.multiboard.CommitParticipant;
 import tessera.group.api.Roster;
 
@@ -21,11 +22,22 @@ final class EditTimes {
     this.resources = resources;
   }
 
-  /** Returns the time for the next message, and first multicasts a correction if one is due. */
-  long next(long agreedMillis) {
+  /**
+   * Returns the time for the next message, and first multicasts a correction if one is due.
+   *
+   * @param latestMillis what limits the time if too few clocks are known, as on a sole survivor
+   */
+  long next(long agreedMillis, long latestMillis) {
     Roster roster = board.group().roster();
     MajorityClock clocks = resources.majorityClock();
-    long millis = Math.max(agreedMillis, clocks.medianMillis(roster));
+    long medianMillis =
+        agreedMillis == 0 ? clocks.medianOfAllMillis(roster) : clocks.medianMillis(roster);
+    if (medianMillis == Timestamps.UNDATED) {
+      return resources.format().number() >= Formats.DOUBTED_TIMES ? medianMillis : agreedMillis;
+    } else if (agreedMillis == 0) {
+      return Math.min(medianMillis, latestMillis);
+    }
+    long millis = Math.max(agreedMillis, medianMillis);
     long boardMillis = board.machine().content().timeMillis();
     if (millis < boardMillis - MAX_LEAD_MILLIS
         && !isCorrecting

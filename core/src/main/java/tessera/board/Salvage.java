@@ -238,7 +238,11 @@ public final class Salvage {
     public void onApplied(BoardContent content, EditPart part) {
       edits.accept(
           part.toEvent(
-              content.name(), content.seq(), content.state().hash(), view, content.timeMillis()));
+              content.name(),
+              content.seq(),
+              content.state().hash(),
+              content.storedView(view),
+              content.editMillis()));
     }
 
     @Override

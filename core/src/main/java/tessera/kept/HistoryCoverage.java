@@ -71,7 +71,7 @@ final class HistoryCoverage {
     own.ask(
         pageFrom(lastGone, 1),
         answer -> {
-          if (eventsIn(answer).stream().anyMatch(edit -> edit.timeMillis() < expiredMillis)) {
+          if (eventsIn(answer).stream().anyMatch(edit -> edit.isSurelyBefore(expiredMillis))) {
             coveredOrdinal = lastGone;
           }
           then.run();

@@ -37,7 +37,7 @@ final class ArchivedEdit {
   }
 
   static Entry toEntry(long ordinal, Event.Edit edit) {
-    return toEntry(ordinal, edit.timeMillis(), edit.hash(), edit.view(), partOf(edit));
+    return toEntry(ordinal, edit.timeMillis(), edit.hash(), edit.storedView(), partOf(edit));
   }
 
   static EditPart partOf(Event.Edit edit) {

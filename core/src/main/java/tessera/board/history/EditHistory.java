@@ -119,7 +119,8 @@ public final class EditHistory {
     }
     if (item instanceof HistoryItem.Applied applied) {
       Event.Edit edit = applied.edit();
-      onApplied(edit.seq(), edit.timeMillis(), edit.hash(), edit.view(), ArchivedEdit.partOf(edit));
+      onApplied(
+          edit.seq(), edit.timeMillis(), edit.hash(), edit.storedView(), ArchivedEdit.partOf(edit));
     }
   }
 

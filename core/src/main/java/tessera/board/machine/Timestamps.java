@@ -20,6 +20,9 @@ import tessera.base.Encoder;
  */
 public record Timestamps(
     long floorMillis, long seenTick, long agedTick, int format, int namedDays, long timeMillis) {
+  /** The time of a message whose sender cannot tell which clocks are right. Its edits get none. */
+  public static final long UNDATED = -1;
+
   /** Stands for disk formats 10 and 11 too, whose rules for an edit began before 10 did. */
   public static final int PRESENT_FORMAT = 9;
 

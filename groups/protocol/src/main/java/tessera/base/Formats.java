@@ -133,6 +133,9 @@ public final class Formats {
   /** A batch's mark lists its ledgers, so that an unreadable last write harms no others. */
   public static final int LISTED_MARKS = 13;
 
+  /** An edit has no time while the clocks are tied, and a marked one after a time was set back. */
+  public static final int DOUBTED_TIMES = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -1,6 +1,6 @@
 package tessera.liveness;
 
-import java.util.Collection;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.base.ServerId;
@@ -99,9 +99,9 @@ public interface Liveness {
   /** Estimates the server's wall clock from its last heartbeat, if it is alive. */
   OptionalLong wallMillis(ServerId server);
 
-  /** Estimates the wall clock of each live neighbour that is no lane of these servers. */
-  default long[] wallMillisBesides(Collection<ServerId> servers) {
-    return new long[0];
+  /** Estimates the wall clock of each host that has a live neighbour. */
+  default Map<ServerId, Long> wallMillisByHost() {
+    return Map.of();
   }
 
   /** Estimates the wall clock of a server that may have failed since. */

@@ -2,8 +2,7 @@ package tessera.server.cli;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.List;
-import java.util.stream.LongStream;
+import java.util.HashMap;
 import tessera.group.GroupNode;
 import tessera.runtime.Clock;
 import tessera.server.auth.Tokens;
@@ -35,12 +34,10 @@ final class FleetTimeFollower {
 
   /** Of two clocks either may be the right one, so with fewer than three the last reading holds. */
   private void read() {
-    long[] others = stack.liveness().wallMillisBesides(List.of(stack.self().server()));
-    if (others.length >= 2) {
-      long[] ascending =
-          LongStream.concat(LongStream.of(others), LongStream.of(stack.clock().wallMillis()))
-              .sorted()
-              .toArray();
+    var clocks = new HashMap<>(stack.liveness().wallMillisByHost());
+    clocks.put(stack.self().server().host(), stack.clock().wallMillis());
+    if (clocks.size() >= 3) {
+      long[] ascending = clocks.values().stream().mapToLong(Long::longValue).sorted().toArray();
       tokens.onFleetTime(ascending[(ascending.length - 1) / 2]);
       hasReading = true;
     }

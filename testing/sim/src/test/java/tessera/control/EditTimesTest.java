@@ -13,11 +13,10 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
+import tessera.api.Event;
 import tessera.api.Request;
 import tessera.base.ServerId;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 
@@ -91,27 +90,7 @@ final class EditTimesTest extends FleetScenario {
 
   @Test
   void oneSlowClockMovesNoTimeWhenOnlyTwoServersRun() {
-    requireTheRightTimeBesideASlowClock();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "nothing says which of two steady clocks is right",
-      withExceptions = Violation.class)
-  void norDoesOneThatWasSlowBeforeItWasFirstHeard() {
-    setClocks(Duration.ofSeconds(-200), E);
-
-    requireTheRightTimeBesideASlowClock();
-  }
-
-  private void requireTheRightTimeBesideASlowClock() {
-    fleet.runFor(CALM);
-    fleet.crash(A, B, C);
-    fleet.network().cut(D, F);
-    fleet.restart(D);
-    fleet.runFor(CALM);
-    fleet.crash(F);
-    setClocks(Duration.ofSeconds(-200), E);
+    leaveTwoClocksOfWhichOneIsSlow();
 
     long lagMillis = fleet.server(D).wallMillis() - timeOfNextEdit(D);
 
@@ -119,16 +98,83 @@ final class EditTimesTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it looks like the correction of clocks that were ahead",
-      withExceptions = Violation.class)
-  void aRightTimeIsNotSetBackWhenEveryClockFallsBehind() {
-    long rightMillis = timeOfNextEdit(D);
+  void anEditHasNoTimeWhileTwoSteadyClocksDisagree() {
+    setClocks(Duration.ofSeconds(-200), E);
+    leaveTwoClocksOfWhichOneIsSlow();
 
+    Event.Edit undated = nextEdit(D);
+    fleet.restart(F);
+    fleet.heal();
+    fleet.runFor(CALM);
+
+    assertThat(undated.timeMillis()).isZero();
+    assertThat(editAt(undated.seq(), F).timeMillis()).isZero();
+    assertNextEditIsDatedNow(D);
+  }
+
+  @Test
+  void norHasItWhenTheClockOfAStoppedMemberWasWrongToo() {
+    fleet.crash(A, B, C);
+    setClocks(Duration.ofSeconds(200), F);
+    fleet.crash(F);
+    fleet.runFor(CALM);
+
+    setClocks(Duration.ofSeconds(200), E);
+
+    assertThat(nextEdit(D).timeMillis()).isZero();
+  }
+
+  private void leaveTwoClocksOfWhichOneIsSlow() {
+    fleet.runFor(CALM);
+    fleet.crash(A, B, C);
+    fleet.network().cut(D, F);
+    fleet.restart(D);
+    fleet.runFor(CALM);
+    fleet.crash(F);
+    setClocks(Duration.ofSeconds(-200), E);
+  }
+
+  @Test
+  void timesAreMarkedFromASetBackUntilTheBoardHasItsFormerTimeAgain() {
+    assertThat(nextEdit(D).isTimeUncertain()).isFalse();
     setClocks(Duration.ofSeconds(-200), A, B, C, D, E, F);
 
-    long laterMillis = timeOf(fleet.planner("omar").via(D).unstamped().submit(north), D);
-    require(laterMillis >= rightMillis, "times never decrease", "it is dated %d", laterMillis);
+    Event.Edit first = nextEdit(D);
+    fleet.restart(D, E, F);
+    fleet.runFor(CALM);
+    fleet.wipe(F);
+    fleet.restart(F);
+    fleet.runFor(CALM);
+    fleet.runFor(CALM);
+    Event.Edit second = nextEdit(F);
+    setClocks(Duration.ZERO, A, B, C, D, E, F);
+
+    assertThat(List.of(first, second, editAt(first.seq(), F)))
+        .allMatch(Event.Edit::isTimeUncertain);
+    assertThat(nextEdit(D).isTimeUncertain()).isFalse();
+    assertNextEditIsDatedNow(D);
+  }
+
+  @Test
+  void anErrorThatAllClocksShareGoesIntoTheTimesAndNoFurther() {
+    long rightMillis = timeOfNextEdit(D);
+    setClocks(Duration.ofHours(1), A, B, C, D, E, F);
+
+    Event.Edit edit = nextEdit(D);
+
+    assertThat(edit.timeMillis() - rightMillis).isGreaterThan(Duration.ofHours(1).toMillis());
+    assertThat(edit.isTimeUncertain()).isFalse();
+    fleet.settle();
+  }
+
+  private Event.Edit nextEdit(ServerId via) {
+    Submission edit = fleet.planner("omar").via(via).unstamped().submit(north);
+    fleet.runUntil(edit::isConfirmed);
+    return editAt(edit.seq(), via);
+  }
+
+  private Event.Edit editAt(long seq, ServerId via) {
+    return ((Answer.Edits) ask(new Request.History("north", seq - 1, 1), via)).events().get(0);
   }
 
   private void setClocks(Duration error, ServerId... servers) {
@@ -148,7 +194,6 @@ final class EditTimesTest extends FleetScenario {
 
   private long timeOf(Submission edit, ServerId via) {
     fleet.runUntil(edit::isConfirmed);
-    var page = (Answer.Edits) ask(new Request.History("north", edit.seq() - 1, 1), via);
-    return page.events().get(0).timeMillis();
+    return editAt(edit.seq(), via).timeMillis();
   }
 }

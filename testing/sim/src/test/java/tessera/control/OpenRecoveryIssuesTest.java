@@ -98,9 +98,6 @@ final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a lane hears only its own peers' clocks",
-      withExceptions = Violation.class)
   void aSoleSurvivorsFastClockDatesNoEditOnAnyLane() {
     beginUnchecked(FleetLayout.of(6).withLanes(2));
     List<String> boards = List.of("east", "north", "south", "west");

@@ -146,6 +146,9 @@ public final class ResponseJson {
       if (edit.timeMillis() != 0) {
         json.name(TIME).number(edit.timeMillis());
       }
+      if (edit.isTimeUncertain()) {
+        json.name("timeUncertain").literal("true");
+      }
       json.name(CLIENT).string(edit.client()).name(N).number(edit.n());
       json.name(SUBJECT).string(edit.subject()).name(OPS).raw(edit.opsJson());
       json.name(WITH).beginArray();

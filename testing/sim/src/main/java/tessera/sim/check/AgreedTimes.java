@@ -53,7 +53,9 @@ final class AgreedTimes implements Observer {
   }
 
   private boolean mayFollow(long earlier, long later) {
-    return earlier <= later || (hadWrongPair && earlier - later <= fastestMillis - slowestMillis);
+    return later == 0
+        || earlier <= later
+        || (hadWrongPair && earlier - later <= fastestMillis - slowestMillis);
   }
 
   private void check(Object client, Event.Edit edit) {
@@ -62,7 +64,10 @@ final class AgreedTimes implements Observer {
     long before = times.getOrDefault(new Place(edit.board(), edit.seq() - 1), time);
     long after = times.getOrDefault(new Place(edit.board(), edit.seq() + 1), time);
     require(
-        time > 0 && time == first && mayFollow(before, time) && mayFollow(time, after),
+        (time > 0 || fastestMillis > slowestMillis)
+            && time == first
+            && mayFollow(before, time)
+            && mayFollow(time, after),
         PROMISE,
         "%s was shown %s, where others were shown %d, between %d and %d",
         client,
