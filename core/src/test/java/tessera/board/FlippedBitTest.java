@@ -44,6 +44,17 @@ class FlippedBitTest {
     assertThat(replica.status()).isEqualTo(Group.Status.DIVERGED);
   }
 
+  @Test
+  void anEditIsJudgedOnABitThatHasFlippedSinceTheLastCheck() {
+    var app = new JobApp();
+    var replica = ScriptedReplica.ofUsersApp(app, 4L << 30);
+    replica.ask(replica.edit(1, "0"));
+
+    app.states.forEach(job -> job.version ^= 4);
+
+    assertThat(replica.ask(replica.edit(2, "1"))).isInstanceOf(Answer.Rejected.class);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 100 << 10})
   void cachedJsonThatHasChangedIsNotShownAgain(int paddingBytes) {

@@ -23,6 +23,9 @@ import tessera.runtime.Clock;
  *
  * <p>The replay takes one turn, so that nothing sees the application at an earlier position. That
  * holds up the whole server, so it is a last resort.
+ *
+ * <p>A sole survivor replays too, before it begins its era. Nobody is left to compare its state
+ * with, and every later member gets a copy of it.
  */
 public final class LocalReplay {
   /** How long a replica that knows its state to be wrong waits for a peer's snapshot. */
@@ -48,6 +51,8 @@ public final class LocalReplay {
   private boolean hadDiverged;
   private int replays;
   private boolean isRestored;
+  private int rebuiltEra;
+  private long checkedPosition;
 
   /** The application must still be in the state of position 0. */
   public LocalReplay(
@@ -85,11 +90,44 @@ public final class LocalReplay {
     }
   }
 
+  /** Is called in each full step of a replica that is to begin this era alone. */
+  public void beforeEraAlone(int era) {
+    if (era <= rebuiltEra) {
+      return;
+    }
+    rebuiltEra = era;
+    if (canReplay()) {
+      replay();
+    }
+  }
+
+  /** The state in memory is the last good copy if the disk's is incomplete, or does not fit. */
+  private boolean canReplay() {
+    checkedPosition = 0;
+    try {
+      groupLog.replayDelivered(
+          checkpoint -> {
+            long bytes = application.memoryForSnapshot(checkpoint.state());
+            boolean fits = bytes == 0 || application.hasMemoryFor(bytes);
+            checkedPosition = fits ? checkpoint.position() : -1;
+          },
+          entry ->
+              checkedPosition = entry.position() == checkedPosition + 1 ? entry.position() : -1);
+    } catch (UnreadableLogException | UncheckedIOException e) {
+      return false;
+    }
+    return checkedPosition > 0 && checkedPosition == groupLog.deliveredPosition();
+  }
+
   private void replay() {
+    boolean wasSound = !divergenceDetector.isInDoubt();
+    long formerDigest = application.digest();
     isRestored = false;
     try {
       groupLog.replayDelivered(checkpoint -> restore(checkpoint.state()), this::deliver);
-      divergenceDetector.onReplayed();
+      if (!wasSound || application.digest() != formerDigest) {
+        divergenceDetector.onReplayed();
+      }
     } catch (UnreadableLogException | UncheckedIOException e) {
       if (isRestored) {
         divergenceDetector.onReplayFailed();
