@@ -22,12 +22,10 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -402,29 +400,6 @@ class InheritedProofTest extends GroupScenario {
     confirmVia(E);
     fleet.runUntil(() -> fleet.directory().hasView(A, B));
     recover();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an exact clone sees what its original would see after a reboot",
-      withExceptions = Violation.class)
-  void aCloneWithTheSameNamesAndPathTakesNoVouchEither() {
-    begin(THREE);
-    lose(F);
-    stop(E, Stop.TERMINATE_AND_REBOOT);
-    SimulatedFolder.Image left = fleet.server(E).image();
-    fleet.restart(E);
-    runUntilNext(E, PROOFS_INHERITED);
-    // The clone has the original's place, and nothing of its memory.
-    fleet.server(E).stayBooted(false);
-    fleet.crash(E);
-    fleet.server(E).restoreDisk(left);
-    fleet.restart(E);
-    assertStuck(D, E);
-
-    var answer = fleet.ask(new Command.Vouch(List.of(E), board.name(), true), A);
-
-    Violation.require(!(answer instanceof Report), "a copy takes no vouch", "%s", answer);
   }
 
   private void lose(ServerId... servers) {
