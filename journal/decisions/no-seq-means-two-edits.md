@@ -53,7 +53,24 @@ The first attempt translated answers back before the simulator's checkers saw th
 `OneEditPerSeq` compares all that clients were shown, and forgets nothing at a loss. Few seeds lose an edit at the very number of a survivor's, so it also forbids showing any number that only survivors have applied.
 `NumbersAfterALossTest` shows that these checks can fail, and `AcceptedLossTest`, `SurvivorsTailTest`, `NumbersAfterARecoveryTest` and `NamesAfterARestoreTest` have the named scenarios.
 
+## An id for each era
+
+Sides that cannot talk share no counter, so only chance or time separates their numbers, and `--keep-seqs` reuses numbers by request. A `seq` has 53 bits, so the rest has to travel beside it: each era has a random id, which clients send back (`EraId`).
+
+| Option | Result |
+| --- | --- |
+| Reject whatever names another era. | Every edit that waited out a loss would be `changed`, although its versions are right. |
+| A plain random id, and a list of its ancestors on the board. | A restore from before a loss knows nothing of the client's era, and so cannot tell which of its versions they share. |
+| An id that lists the first `seq` and a random number of each of the last eight eras. | **Chosen.** Two ids alone give the last number that they share. A board without a loss has the id `0`, which costs an edit about 15 bytes. |
+
+The id was not enough for edits. One that is made during an outage may name the version of an earlier pending edit, which the new era then writes, and so would look like a number from a lost branch. An edit therefore also says up to which `seq` its client had seen the era. If that lies in the shared past, nothing is checked.
+
+The rejection is not ordered. The shared past of two ids never grows, so every attempt gets the same answer, and no log entry changes. A voter checks its own part.
+A watch is checked once, before it begins, since cursors and shared feeds never go back. A replica whose era led to the client's is only behind, and sends no snapshot: it may be the side that was declared lost.
+
+Confirmations name no era, because a decider does not know its voters'. A library that sees `seq` jump asks the board once. A loss takes its random number from the decree and the time. A restore, and a new board that starts above 0, take the cluster's id, which has 32 fresh bits.
+
 ## What is left
 
-Sides that cannot talk share no counter, so only chance or time separates their numbers. `--keep-seqs` reuses numbers by request.
+A client that sends a bare `seq` keeps the risk. So does a library that has only ever written to a board whose numbers did not jump, and a watch that stays open on a server through its adoption.
 The hash in a renumbered edit's event is that of the state with its former versions. No client applies those events to a state, because a watcher from before the jump gets a snapshot.

@@ -15,7 +15,15 @@ A copy still passes if a clock is off by more than the whole outage, or if it ha
 
 ## A rejected edit in the survivor's log
 
-A sequencer that is cut off may have logged an edit which the majority then rejected. Its log is the same as if one follower had logged that entry too and confirmed it, and only the acknowledgement was lost. So it must either apply both kinds, or drop confirmed edits that it has. It applies them, and no design can keep that rejection final.
+A sequencer that is cut off may have logged an edit which the majority then rejected. Its log is the same as if one follower had logged that entry too and confirmed it, and only the acknowledgement was lost. So it must either apply both kinds, or drop confirmed edits that it has. It applies them, and no design can keep that rejection final. What can be done is to say so.
+
+| option | verdict |
+| --- | --- |
+| Refuse `accept-loss` until a flag says what to do with those edits. | Under load nearly every survivor has some, and nearly all were confirmed. So every recovery would need the flag, and existing scripts would stop in an emergency. |
+| A flag that drops them into a kept copy. | Not built. They are delivered before the era's first view, so a replica that replays or catches up cannot know that it must skip them. They would have to be cut from the logs of all survivors in the flush, around the steps of moves that must stay. That is a new way to destroy confirmed edits, in the least forgiving code. |
+| List them in the dry run and in the answer, and apply them unless the operator has asked to leave such boards waiting. | Chosen. The dry run is the usual first step, `--yes` is the choice to apply them, and `--only-if-sure` the choice not to. An edit that should not have been applied is undone by a new one. |
+
+The list joins the undelivered entries of all survivors, so it may include an edit that one of them knows to be safe. It leaves out moves, which a survivor applies only if their decision was known to be final.
 
 If the rejection was `held`, a library has gone on under a new `n`. The options for that retry were:
 

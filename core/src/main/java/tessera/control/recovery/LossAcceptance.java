@@ -255,8 +255,8 @@ public final class LossAcceptance {
     }
     if (!pending.isEmpty()) {
       command.onTimeoutSay(
-          "the new era of %s has not begun yet: if `status` goes on saying so, run the command again"
-              .formatted(LossPlan.inBrief(pending)));
+          "the new era of %s has not begun yet: if `status` goes on saying so, run the command again.%s"
+              .formatted(LossPlan.inBrief(pending), plan.noteOfUnsure()));
       command.retry(orphaned.isEmpty() ? () -> awaitEras(plan) : () -> issueAgain(plan, orphaned));
     } else if (changed.isEmpty()) {
       command.finish(report(plan, HALF_MOVES));
@@ -294,10 +294,12 @@ public final class LossAcceptance {
   private Report.Rescue report(LossPlan plan, String note) {
     Stream<String> boards = plan.boards().stream().map(BoardEntry::name);
     return ofDirectory == null
-        ? new Report.Rescue(loss.isConfirmed(), boards.toList(), plan.warning() + note)
+        ? new Report.Rescue(
+            loss.isConfirmed(), boards.toList(), plan.warning() + note, plan.unsure())
         : new Report.Rescue(
             loss.isConfirmed(),
             Stream.concat(ofDirectory.boards().stream(), boards).toList(),
-            ofDirectory.warning() + plan.notes() + note);
+            ofDirectory.warning() + plan.notes() + note,
+            plan.unsure());
   }
 }

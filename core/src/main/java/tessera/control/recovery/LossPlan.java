@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.UnsureEdits;
 import tessera.base.ServerId;
 import tessera.control.fleet.AppVersions;
 import tessera.control.survey.StalledBoard;
@@ -38,6 +39,12 @@ final class LossPlan {
           + " match another edit's: add --unsafe-versions if its edits test no versions, or to take"
           + " that risk";
 
+  private static final String UNSURE =
+      " The lost servers may have rejected %d logged edit(s) of %s. The survivors"
+          + " cannot tell, and apply them: check each, and undo those that you do not want.";
+  private static final String UNLISTED =
+      " A survivor of %s runs an earlier release, which does not list the logged edits that it applies.";
+
   private static final String LAST_COPY_WARNING =
       "No copy is left but on %s, so the board is given up, and its name is never used again.";
   private static final String MAY_RETURN =
@@ -58,6 +65,8 @@ final class LossPlan {
   private final List<BoardEntry> boards = new ArrayList<>();
   private final List<IssueEras.Issue> issues = new ArrayList<>();
   private final List<String> fromFrozenCopies = new ArrayList<>();
+  private final List<UnsureEdits> unsure = new ArrayList<>();
+  private final List<String> withoutLists = new ArrayList<>();
   private final List<String> obstacles = new ArrayList<>();
   private @Nullable DirectoryChange writeOff;
   private String warning;
@@ -112,7 +121,19 @@ final class LossPlan {
         + (obstacles.isEmpty()
             ? ""
             : " Left out are " + obstacles.size() + " boards; " + obstacles.get(0) + ".")
+        + noteOfUnsure()
         + survey.noteOfMore(loss.board(), loss.lost());
+  }
+
+  List<UnsureEdits> unsure() {
+    return unsure;
+  }
+
+  String noteOfUnsure() {
+    int count = unsure.stream().mapToInt(UnsureEdits::count).sum();
+    List<String> names = unsure.stream().map(UnsureEdits::board).toList();
+    return (unsure.isEmpty() ? "" : UNSURE.formatted(count, inBrief(names)))
+        + (withoutLists.isEmpty() ? "" : UNLISTED.formatted(inBrief(withoutLists)));
   }
 
   static String inBrief(List<String> names) {
@@ -157,6 +178,17 @@ final class LossPlan {
     if (obstacle.isPresent()) {
       obstacles.add(board.name() + obstacle.get());
       return;
+    }
+    List<Report.Replica> sources = stall.sourcesAmong(survivors, best);
+    var logged =
+        UnsureEdits.ofAll(
+            board.name(), sources.stream().flatMap(it -> Stream.ofNullable(it.unsure())).toList());
+    boolean isListed = sources.stream().allMatch(it -> it.unsure() != null);
+    if (logged.count() > 0) {
+      unsure.add(logged);
+    }
+    if (!isListed) {
+      withoutLists.add(board.name());
     }
     boards.add(board);
     issues.add(issue);

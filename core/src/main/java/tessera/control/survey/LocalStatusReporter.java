@@ -8,11 +8,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Command;
 import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
+import tessera.api.UnsureEdits;
 import tessera.app.StateHash;
 import tessera.base.Counter;
 import tessera.base.Member;
@@ -21,6 +23,7 @@ import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.board.HistoryCopier;
+import tessera.board.UnsureEditLister;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
@@ -78,10 +81,11 @@ public final class LocalStatusReporter {
   }
 
   public Report.Findings examine(List<Subject> subjects) {
+    var unsure = new UnsureEditLister();
     List<Report.Replica> replicas =
         subjects.isEmpty()
             ? troubled()
-            : subjects.stream().map(this::examine).flatMap(Optional::stream).toList();
+            : subjects.stream().map(it -> examine(it, unsure)).flatMap(Optional::stream).toList();
     List<Integer> tokens =
         boards.all().stream()
             .map(Board::group)
@@ -114,7 +118,7 @@ public final class LocalStatusReporter {
             : Stream.empty();
     return Stream.concat(
             Stream.concat(sample, boards.all().stream().filter(this::isTroubled))
-                .map(this::describe),
+                .map(board -> describe(board, null)),
             assignments.groups().stream()
                 .filter(id -> boards.get(id) == null)
                 .map(id -> missing(id, NO_ROSTER)))
@@ -137,11 +141,11 @@ public final class LocalStatusReporter {
     return entry == null || !entry.roster().contains(self);
   }
 
-  private Optional<Report.Replica> examine(Subject subject) {
+  private Optional<Report.Replica> examine(Subject subject, UnsureEditLister unsure) {
     var id = new GroupId(subject.group());
     Board board = boards.get(id);
     if (board != null) {
-      return Optional.of(describe(board));
+      return Optional.of(describe(board, isWorking(board) ? null : unsure.listOf(board)));
     }
     BoardEntry entry = mirror.directory().boardOf(id);
     Roster known =
@@ -206,6 +210,7 @@ public final class LocalStatusReporter {
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -225,7 +230,7 @@ public final class LocalStatusReporter {
         : group.status().name().toLowerCase(Locale.ROOT);
   }
 
-  private Report.Replica describe(Board board) {
+  private Report.Replica describe(Board board, @Nullable UnsureEdits unsure) {
     Group group = board.group();
     group.deliverDeferred();
     if (!isWorking(board) && hasNeverArrived(group)) {
@@ -250,6 +255,7 @@ public final class LocalStatusReporter {
         group.holdersOfLeavers(),
         group.unheard(),
         HistoryCopier.gapsOf(board),
-        board.tooSmall());
+        board.tooSmall(),
+        unsure);
   }
 }

@@ -162,6 +162,13 @@ public record StalledBoard(
         && (copy.epoch() == best.epoch() || best.logEra() < Roster.eraOf(epoch));
   }
 
+  /** Returns the copies whose logs the next era may go on from. */
+  public List<Report.Replica> sourcesAmong(List<ServerId> survivors, Report.Replica best) {
+    return copies().stream()
+        .filter(copy -> survivors.contains(copy.server()) && copy.logEra() == best.logEra())
+        .toList();
+  }
+
   /** The replicas on the roster that are not at work. */
   List<Report.Replica> idle() {
     return replicas.stream()

@@ -69,6 +69,7 @@ class StalledBoardTest {
         null,
         null,
         null,
+        null,
         null);
   }
 }

@@ -244,7 +244,8 @@ public final class BoardCommands {
     String names =
         String.join(", ", boards.subList(0, boards.size() - unnamed))
             + (unnamed > 0 ? " and " + unnamed + " more" : "");
-    String warning = "WARNING: " + answer.path("warning").asString() + "\n";
+    String warning =
+        "WARNING: " + answer.path("warning").asString() + "\n" + UnsureEditTable.of(answer);
     remote.say(
         answer,
         yes

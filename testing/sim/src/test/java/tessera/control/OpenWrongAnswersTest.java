@@ -7,13 +7,9 @@ import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
-import static tessera.sim.fleet.SimulatedFleet.D;
-import static tessera.sim.fleet.SimulatedFleet.E;
-import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -25,29 +21,6 @@ import tessera.sim.fleet.Ops;
 /** Shows the known wrong answers to edits. Only each test's last check may fail. */
 final class OpenWrongAnswersTest extends NorthScenario {
   private static final String AURORA = book("aurora", "B1", 0, 10);
-
-  @Test
-  @ExpectedToFail(
-      value = "a survivor cannot tell that entry from a confirmed one",
-      withExceptions = Violation.class)
-  void aSurvivorDoesNotApplyALoggedEditThatTheLostMajorityRejected() {
-    beginWithNorthOn(6, D, E, F);
-    fleet.network().partition(List.of(D));
-    Request rival = edit(2, book("rival", "B1", 0, 10), "north");
-    beginAsking(rival, D);
-    fleet.runFor(NOTICED);
-    assertConfirmed(ask(edit(1, AURORA, "north"), E));
-    assertThat(ask(rival, E)).isInstanceOf(Answer.Rejected.class);
-    fleet.wipe(E, F);
-    fleet.network().heal();
-    fleet.runFor(NOTICED);
-    acceptLossOf(E, F);
-
-    Answer again = ask(rival, D);
-
-    require(
-        !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
-  }
 
   @Test
   @ExpectedToFail(
