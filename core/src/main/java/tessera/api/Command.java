@@ -77,12 +77,22 @@ public sealed interface Command extends Request {
    * no servers, it applies only to boards whose last era has not begun.
    *
    * @param allowsUnsafeVersions whether it includes boards whose apps cannot renew their versions
+   * @param isOnlyIfSure whether it leaves out boards that have {@link UnsureEdits}
    */
   record AcceptLoss(
-      List<ServerId> lost, String board, boolean isConfirmed, boolean allowsUnsafeVersions)
+      List<ServerId> lost,
+      String board,
+      boolean isConfirmed,
+      boolean allowsUnsafeVersions,
+      boolean isOnlyIfSure)
       implements Command {
     public AcceptLoss(List<ServerId> lost, String board, boolean isConfirmed) {
       this(lost, board, isConfirmed, false);
+    }
+
+    public AcceptLoss(
+        List<ServerId> lost, String board, boolean isConfirmed, boolean allowsUnsafeVersions) {
+      this(lost, board, isConfirmed, allowsUnsafeVersions, false);
     }
   }
 

@@ -42,6 +42,9 @@ final class LossPlan {
   private static final String UNSURE =
       " The lost servers may have rejected %d logged edit(s) of %s. The survivors"
           + " cannot tell, and apply them: check each, and undo those that you do not want.";
+  private static final String NOT_SURE =
+      " may have logged edits that the lost servers rejected: without --only-if-sure, a dry run lists"
+          + " them and --yes applies them";
   private static final String UNLISTED =
       " A survivor of %s runs an earlier release, which does not list the logged edits that it applies.";
 
@@ -184,6 +187,10 @@ final class LossPlan {
         UnsureEdits.ofAll(
             board.name(), sources.stream().flatMap(it -> Stream.ofNullable(it.unsure())).toList());
     boolean isListed = sources.stream().allMatch(it -> it.unsure() != null);
+    if (loss.isOnlyIfSure() && (logged.count() > 0 || !isListed)) {
+      obstacles.add(board.name() + NOT_SURE);
+      return;
+    }
     if (logged.count() > 0) {
       unsure.add(logged);
     }

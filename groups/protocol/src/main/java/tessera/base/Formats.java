@@ -136,6 +136,9 @@ public final class Formats {
   /** An edit has no time while the clocks are tied, and a marked one after a time was set back. */
   public static final int DOUBTED_TIMES = 13;
 
+  /** An accepted loss can leave out the boards with edits whose fate is unknown. */
+  public static final int SURE_LOSSES = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

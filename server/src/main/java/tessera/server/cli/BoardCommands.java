@@ -211,12 +211,19 @@ public final class BoardCommands {
               names = "--unsafe-versions",
               description = "Include boards whose apps read seq, and cannot renew their versions.")
           boolean allowsUnsafeVersions,
+      @Option(
+              names = "--only-if-sure",
+              description = "Leave out boards with logged edits that may have been rejected.")
+          boolean isOnlyIfSure,
       @Option(names = "--yes", description = CONFIRM) boolean yes,
       @Mixin RemoteOptions remote)
       throws InterruptedException {
     ObjectNode body = RemoteOptions.object();
     if (allowsUnsafeVersions) {
       body.put("unsafeVersions", true);
+    }
+    if (isOnlyIfSure) {
+      body.put("onlyIfSure", true);
     }
     return rescue("/v1/accept-loss", body, board, lost == null ? List.of() : lost, yes, remote);
   }

@@ -38,12 +38,24 @@ final class UnsureEditsTest extends NorthScenario {
   }
 
   @Test
+  void anOperatorCanLeaveSuchABoardWaiting() {
+    loseTheRejectionOfALoggedEdit();
+
+    Answer answer = ask(new Command.AcceptLoss(LOST, Command.ALL_BOARDS, true, false, true), A);
+
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class, no -> assertThat(no.message()).contains("--only-if-sure"));
+    assertThat(add("refused", D)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
   void aSurvivorThatHasAppliedItsWholeLogListsNothing() {
     beginWithNorthOn(6, D, E, F);
     fleet.wipe(E, F);
     fleet.runFor(NOTICED);
 
-    var answer = (Report.Rescue) ask(new Command.AcceptLoss(LOST, "north", true), A);
+    var answer = (Report.Rescue) ask(new Command.AcceptLoss(LOST, "north", true, false, true), A);
 
     assertThat(answer.unsure()).isEmpty();
     confirmAddition("after", D);

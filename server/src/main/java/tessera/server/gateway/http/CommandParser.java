@@ -62,7 +62,8 @@ public final class CommandParser {
       throw malformed("\"servers\" may name at most " + MAX_SERVERS + " lost servers");
     }
     List<ServerId> lost = message.servers.stream().distinct().map(CommandParser::server).toList();
-    return new Command.AcceptLoss(lost, scope(message), message.confirm, message.unsafeVersions);
+    return new Command.AcceptLoss(
+        lost, scope(message), message.confirm, message.unsafeVersions, message.onlyIfSure);
   }
 
   public static Command adopt(ClientRequest message) {

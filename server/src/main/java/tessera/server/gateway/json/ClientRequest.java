@@ -66,6 +66,7 @@ public final class ClientRequest {
   public boolean confirm;
   public boolean setAside;
   public boolean unsafeVersions;
+  public boolean onlyIfSure;
 
   /** The {@linkplain RequestKind#bitOf bits} of the fields that were given. */
   long givenFields;

@@ -125,6 +125,7 @@ public final class RequestJsonReader {
       case "local" -> message.local = flag(name);
       case "sha256" -> message.sha256 = flag(name);
       case "unsafeVersions" -> message.unsafeVersions = flag(name);
+      case "onlyIfSure" -> message.onlyIfSure = flag(name);
       case "setAside" -> message.setAside = flag(name);
       case "confirm" -> message.confirm = flag(name);
 

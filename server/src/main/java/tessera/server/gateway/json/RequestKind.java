@@ -23,7 +23,7 @@ public enum RequestKind {
   RESIZE("replicas", ""),
   CHECK_STOP("servers", ""),
   VOUCH("servers board confirm", ""),
-  ACCEPT_LOSS("servers board unsafeVersions confirm", ""),
+  ACCEPT_LOSS("servers board unsafeVersions onlyIfSure confirm", ""),
   ADOPT("servers setAside confirm", ""),
   INIT("", "restore restored clock"),
   ARCHIVAL("", "copies cluster server"),
