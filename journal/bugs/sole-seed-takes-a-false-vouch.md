@@ -23,4 +23,4 @@ None.
 
 ## What is left
 
-`status` does not say that a disk is known to be old.
+`status` has since learned to name such a disk.

@@ -46,7 +46,8 @@ public final class FleetJson {
   private FleetJson() {}
 
   public static byte[] forClient(Report report) {
-    return FOR_CLIENTS.writeValueAsBytes(report);
+    return FOR_CLIENTS.writeValueAsBytes(
+        report instanceof Report.Board board ? board.forClient() : report);
   }
 
   static byte[] write(Command command) {

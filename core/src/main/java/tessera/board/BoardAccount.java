@@ -169,10 +169,28 @@ final class BoardAccount {
    * room for the existing boards to grow.
    */
   boolean reserveNew(long bytes) {
-    long leftFree = Math.min(memory.states().used() / 5, LARGEST_STATE_BYTES);
-    boolean fits = memory.states().hasRoomOn(group, bytes + leftFree);
+    boolean fits = memory.states().hasRoomOn(group, roomForNew(bytes));
     memory.states().reserve(fits ? bytes : 0);
     return fits;
+  }
+
+  /** Names the servers for which {@link #reserveNew} has failed, or all if none stands out. */
+  List<ServerId> serversWithoutRoomForNew(long bytes, ServerId self) {
+    long room = roomForNew(bytes);
+    List<ServerId> roster = group.roster().servers();
+    List<ServerId> full =
+        roster.stream()
+            .filter(
+                it ->
+                    !(it.equals(self)
+                        ? memory.fitsHere(room, MoveNeed.NONE)
+                        : memory.fitsOn(it, room, MoveNeed.NONE)))
+            .toList();
+    return full.isEmpty() ? roster : full;
+  }
+
+  private long roomForNew(long bytes) {
+    return bytes + Math.min(memory.states().used() / 5, LARGEST_STATE_BYTES);
   }
 
   void release(long bytes) {

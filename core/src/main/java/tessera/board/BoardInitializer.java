@@ -2,6 +2,7 @@ package tessera.board;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,6 +13,7 @@ import tessera.app.App;
 import tessera.app.SizedState;
 import tessera.base.ByteSource;
 import tessera.base.Decoder;
+import tessera.base.ServerId;
 import tessera.board.history.EditHistory;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
@@ -40,6 +42,7 @@ final class BoardInitializer {
   private @Nullable RestoreUpload upload;
 
   private boolean isMessageUnderWay;
+  private boolean isRefused;
 
   /** The memory of the first state, or -1 until it is known. */
   private long firstBytes = -1;
@@ -83,13 +86,21 @@ final class BoardInitializer {
     return isBegun() ? account.bytesToMove() : Math.max(0, firstBytes);
   }
 
+  /** Returns the servers for whose memory the first message waits. */
+  List<ServerId> awaitedForMemory() {
+    return isRefused && !isBegun()
+        ? account.serversWithoutRoomForNew(firstBytes, resources.self())
+        : List.of();
+  }
+
   void create(BoardMessage.Create create, Group group) {
     if (isBegun() || isMessageUnderWay) {
       return;
     }
     boolean isFirstTry = firstBytes < 0;
     firstBytes = isFirstTry ? bytesOf(create) : firstBytes;
-    if (firstBytes == 0 || account.reserveNew(firstBytes)) {
+    isRefused = firstBytes != 0 && !account.reserveNew(firstBytes);
+    if (!isRefused) {
       isMessageUnderWay = true;
       group.multicast(create.toBytes(resources.format().number()));
     } else if (isFirstTry) {

@@ -62,7 +62,8 @@ class CodecsTest {
           SOME,
           List.of(new Report.Gap("north", 3, 4)),
           SOME,
-          null);
+          null,
+          true);
   private static final Event.Edit EDIT =
       new Event.Edit(
           "north", 8, HASH, 3, "ines", "9f2c", 12, JSON, List.of("south"), 1_800_000_000_000L);

@@ -3,6 +3,7 @@ package tessera.control.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Command.Survey.Subject;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.app.App;
 import tessera.app.BadInputException;
@@ -39,6 +42,15 @@ import tessera.routing.TimeoutQueue;
  * founded.
  */
 public final class CreateBoardHandler implements DirectoryMirror.Listener {
+  /** Asks servers about their replicas of some groups. */
+  public interface Survey {
+    void gather(
+        List<ServerId> servers,
+        List<Subject> subjects,
+        long timeoutMillis,
+        Consumer<Report.Findings> done);
+  }
+
   /** Beyond this many open requests, new ones are refused. */
   static final int MAX_OPEN = 25_000;
 
@@ -73,6 +85,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   private final Router router;
   private final BoardBootstrap boardBootstrap;
   private final DownReporter downReporter;
+  private final Survey survey;
   private final TimeoutQueue deadlines;
   private final Map<String, List<Creation>> byBoard = new HashMap<>();
 
@@ -80,6 +93,9 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
   private final Set<Creation> queued = new LinkedHashSet<>();
 
   private int open;
+
+  /** One survey at a time, since many foundings are slow when the servers are overloaded. */
+  private boolean isSurveying;
 
   public CreateBoardHandler(
       List<App> apps,
@@ -89,6 +105,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
       Router router,
       BoardBootstrap boardBootstrap,
       DownReporter downReporter,
+      Survey survey,
       TimeoutQueue deadlines) {
     this.apps = apps;
     this.versions = versions;
@@ -97,6 +114,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     this.router = router;
     this.boardBootstrap = boardBootstrap;
     this.downReporter = downReporter;
+    this.survey = survey;
     this.deadlines = deadlines;
     mirror.addListener(this);
   }
@@ -279,6 +297,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     private boolean fresh;
     private boolean inDoubt;
     private boolean done;
+    private List<ServerId> shortOfMemory = List.of();
 
     Creation(Request.CreateBoard request, long deadlineNanos, Consumer<Answer> answer) {
       this.request = request;
@@ -383,6 +402,28 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
     private void onEntered(Answer outcome) {
       enteredAtSeq = DirectoryClient.seqOf(outcome);
       directory.afterMirroring(outcome, this::step);
+      deadlines.at(patienceNanos, this::askWhyItWaits);
+    }
+
+    private void askWhyItWaits() {
+      BoardEntry board = mirror.directory().board(request.board());
+      if (done || isSurveying || board == null) {
+        return;
+      }
+      isSurveying = true;
+      survey.gather(
+          board.roster().servers().stream().map(ServerId::host).toList(),
+          List.of(new Subject(board.group().number(), board.roster().epoch())),
+          NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) / 2,
+          found -> {
+            isSurveying = false;
+            shortOfMemory =
+                found.replicas().stream()
+                    .flatMap(Report.Replica::serversShortOfMemory)
+                    .distinct()
+                    .sorted()
+                    .toList();
+          });
     }
 
     private void onRejected(Answer.Rejected rejected) {
@@ -400,11 +441,21 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
 
     private void onDeadline() {
       BoardEntry board = mirror.directory().board(request.board());
-      fail(
-          RoutingRefusals.noMajority(
-              board == null
-                  ? "the directory did not answer in time"
-                  : "the board is still being founded on " + board.roster().servers()));
+      if (board == null) {
+        fail(RoutingRefusals.noMajority("the directory did not answer in time"));
+      } else if (!shortOfMemory.isEmpty()) {
+        fail(
+            RoutingRefusals.overloaded(
+                "the board is not made until " + shortOfMemory + " have the memory for it"));
+      } else {
+        List<ServerId> roster = board.roster().servers();
+        String why = "the board is still being founded on " + roster;
+        long down = downReporter.serversDown().stream().filter(roster::contains).count();
+        fail(
+            roster.size() - down < board.roster().majority()
+                ? RoutingRefusals.noMajority(why)
+                : RoutingRefusals.catchingUp(why));
+      }
     }
 
     private void fail(Answer failure) {

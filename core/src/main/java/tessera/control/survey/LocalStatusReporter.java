@@ -211,6 +211,7 @@ public final class LocalStatusReporter {
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -256,6 +257,7 @@ public final class LocalStatusReporter {
         group.unheard(),
         HistoryCopier.gapsOf(board),
         board.tooSmall(),
-        unsure);
+        unsure,
+        !isWorking(board) && group.hasOldDisk() ? true : null);
   }
 }

@@ -176,6 +176,16 @@ public record StalledBoard(
         .toList();
   }
 
+  /** Whether a majority of intact replicas answers, but not without those that wait for memory. */
+  boolean lacksOnlyMemory() {
+    List<Report.Replica> intact =
+        idle().stream().filter(StalledBoard::isIntact).distinct().toList();
+    long outgrown =
+        intact.stream().filter(it -> it.status().equals(Report.Replica.SHORT_OF_MEMORY)).count();
+    int half = roster.size() / 2;
+    return intact.size() > half && roster.size() - outgrown <= half && !isEraPending();
+  }
+
   /** An era that may never have begun is issued again, even if no server is lost any longer. */
   public boolean awaitsLossOf(List<ServerId> servers) {
     return board.roster().isDecreed()

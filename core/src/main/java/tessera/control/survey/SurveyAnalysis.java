@@ -348,7 +348,7 @@ public final class SurveyAnalysis {
   public List<Report.Trouble> troubles() {
     var troubles = new ArrayList<Report.Trouble>();
     for (StalledBoard stall : stalls()) {
-      if (wasLastFoundHealthy(stall.board())) {
+      if (wasLastFoundHealthy(stall.board()) || stall.lacksOnlyMemory()) {
         continue;
       }
       troubles.add(troubleOf(stall, second));
@@ -361,6 +361,7 @@ public final class SurveyAnalysis {
     }
     suspected()
         .filter(suspect -> !examined.containsKey(suspect.board().group()))
+        .filter(suspect -> !suspect.lacksOnlyMemory())
         .forEach(suspect -> troubles.add(troubleOf(suspect, first)));
     first
         .byGroup()
@@ -383,6 +384,7 @@ public final class SurveyAnalysis {
                         List.of(),
                         deciders.stream().filter(directory::isWrittenOff).toList(),
                         false,
+                        null,
                         null));
               }
               List<String> outgrown =
@@ -452,6 +454,13 @@ public final class SurveyAnalysis {
                         || idle.stream().anyMatch(each -> each.waitingFor().contains(server)))
             .map(ServerId::toString)
             .toList();
+    List<ServerId> oldDisks =
+        idle.stream()
+            .filter(it -> it.oldDisk() != null)
+            .map(Report.Replica::server)
+            .distinct()
+            .sorted()
+            .toList();
     List<ServerId> silent = stall.roster().stream().filter(id -> !survey.hasAnswered(id)).toList();
     return new Report.Trouble(
         stall.board().name(),
@@ -461,6 +470,7 @@ public final class SurveyAnalysis {
         stall.frozen(),
         List.of(),
         stall.isEraPending(),
-        silent.size() > stall.roster().size() / 2 ? silent : null);
+        silent.size() > stall.roster().size() / 2 ? silent : null,
+        oldDisks.isEmpty() ? null : oldDisks);
   }
 }

@@ -70,6 +70,7 @@ class StalledBoardTest {
         null,
         null,
         null,
+        null,
         null);
   }
 }

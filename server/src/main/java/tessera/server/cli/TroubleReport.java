@@ -45,10 +45,14 @@ final class TroubleReport {
               + " answer. Ask those servers too, and accept no loss unless they are off.%n",
           status.path("gatheredBy").asString(), silent);
     }
-    out.println(
-        "Bring back what they wait for. Failing that, see `tessera board vouch --help` and"
-            + " `tessera board accept-loss --help`. If servers have logged unreadable sectors, first"
-            + " restart them, and see `tessera server give-up-last-write --help`.");
+    if (Stream.concat(having(Report.Trouble.NO_MAJORITY), having("in_doubt"))
+        .findAny()
+        .isPresent()) {
+      out.println(
+          "Bring back what they wait for. Failing that, see `tessera board vouch --help` and"
+              + " `tessera board accept-loss --help`. If servers have logged unreadable sectors, first"
+              + " restart them, and see `tessera server give-up-last-write --help`.");
+    }
     if (having(Report.Replica.SHORT_OF_MEMORY).findAny().isPresent()) {
       out.println(
           "A server that is short of memory has lost nothing. Raise its heap, or move or shrink boards.");
@@ -63,6 +67,7 @@ final class TroubleReport {
           "Accepting a board's loss needs the directory. If that is lost too, name no board.");
     }
     troubles.forEach(this::adviseOn);
+    serversIn(troubles.stream(), "oldDisks").forEach(this::adviseOnOldDisk);
     serversIn(having(Report.Trouble.SUPPLANTED), "waitingFor").forEach(this::adviseOnSupplanted);
   }
 
@@ -98,6 +103,14 @@ final class TroubleReport {
         .sorted();
   }
 
+  private void adviseOnOldDisk(String server) {
+    out.printf(
+        "The data folder of %s is older than what that server last wrote, or was moved or copied, so"
+            + " it takes no vouch. Start the server on the folder and machine that it last had, or"
+            + " accept the loss.%n",
+        server);
+  }
+
   private void adviseOnSupplanted(String server) {
     out.printf(
         "%1$s runs on a disk from before it was wiped or replaced. If another machine has taken its"
@@ -120,10 +133,16 @@ final class TroubleReport {
               + " accept-loss %1$s --lost %3$s` goes on from the frozen copies.%n",
           board, TextTable.text(trouble.path("overruled")), TextTable.text(trouble.path("roster")));
     } else if (trouble.path("waitingFor").isEmpty()) {
-      out.printf(
-          "Board %1$s lacks no server, but has restarted. If it keeps waiting, see `tessera board"
-              + " vouch %1$s --server %2$s`.%n",
-          board, trouble.path("roster").path(0).asString());
+      List<String> old = serversIn(Stream.of(trouble), "oldDisks").toList();
+      serversIn(Stream.of(trouble), "roster")
+          .filter(server -> !old.contains(server))
+          .findFirst()
+          .ifPresent(
+              server ->
+                  out.printf(
+                      "Board %1$s lacks no server, but has restarted. If it keeps waiting, see `tessera board"
+                          + " vouch %1$s --server %2$s`.%n",
+                      board, server));
     }
     for (JsonNode decider : trouble.path("writtenOff")) {
       out.printf(

@@ -158,7 +158,8 @@ class AcceptLossCommandTest extends TwoSidesScenario {
                 List.of(E, F),
                 List.of(),
                 false,
-                List.of(D)));
+                List.of(D),
+                null));
     assertTurnedDown(loss("north"), A, NOT_POSSIBLE, "name the servers that are lost");
 
     assertThat(accept("north", D).warning()).contains("Only frozen copies are left of north");

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Request;
+import tessera.routing.RoutingRefusals;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -285,6 +288,37 @@ class MoveToSmallHeapTest extends FleetScenario {
       assertThat(board.roster()).containsExactlyInAnyOrder(A, B, C);
       confirm(board, A);
     }
+  }
+
+  @Test
+  void aBoardThatCannotBeMadeForLackOfMemorySaysSo() {
+    begin(1, 4);
+    restartWithHeap(32 << 10);
+    fleet.requestBoard("north", 3, List.of(B, C, D));
+    fleet.runFor(Duration.ofSeconds(20));
+
+    assertThat(status(A).troubles())
+        .containsExactly(
+            new Report.Trouble("north", "short_of_memory", List.of(B, C, D), List.of("D")));
+  }
+
+  @Test
+  void soDoesARepeatOfItsRequest() {
+    begin(1, 4);
+    restartWithHeap(32 << 10);
+    var create =
+        new Request.CreateBoard(
+            "north",
+            "berth-plan",
+            3,
+            "",
+            List.of(B, C, D),
+            "{\"berths\": [\"B1\"]}".getBytes(UTF_8));
+    ask(create, A);
+
+    assertThat(ask(create, A))
+        .isEqualTo(
+            RoutingRefusals.overloaded("the board is not made until [D] have the memory for it"));
   }
 
   private void apply(SimulatedBoard board, Stream<String> ops) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
+import tessera.api.FleetJson;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -111,6 +112,20 @@ final class UnopenedBoardTest {
 
     opening.add(-SMALL_BYTES);
     fleet.runUntil(() -> isOpen(waiting));
+  }
+
+  @Test
+  void theStatusBlamesOnlyTheMemoryAndShowsNoHash() {
+    boardOf("large", 900);
+    restartWith(SMALL_BYTES, D, E, F);
+
+    assertThat(((Report.Fleet) fleet.ask(new Command.Status(), A)).troubles())
+        .extracting(Report.Trouble::problem)
+        .containsExactly("short_of_memory");
+    assertThat(FleetJson.forClient((Report) fleet.ask(new Command.Describe("large"), A)))
+        .asString()
+        .contains("\"hash\":null")
+        .doesNotContain("\"hash\":\"");
   }
 
   @Test

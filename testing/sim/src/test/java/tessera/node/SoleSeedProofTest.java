@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
@@ -97,6 +98,9 @@ final class SoleSeedProofTest {
   @Test
   void aDiskThatIsKnownToBeOldTakesNoVouchAndTheDirectoryIsRebuiltFromAMirror() {
     goBackWithoutGrowing(true);
+    assertThat(((Report.Fleet) fleet.ask(new Command.Status(), B)).troubles())
+        .singleElement()
+        .returns(List.of(A), Report.Trouble::oldDisks);
 
     fleet.ask(new Command.Vouch(A, DirectoryApp.NAME, true), A);
     fleet.runFor(ofSeconds(5));

@@ -188,9 +188,7 @@ public final class ProofHandover {
   public boolean vouch() {
     boolean mayStillBeGiven =
         hasKeeperThat((keeper, deposit) -> !isInReach(keeper) || canAnswer(keeper, deposit));
-    // A sole member has no other way to move its disk.
-    boolean heedsPlace = hardState.roster().size() > 1 || hardState.isDiskKnownOld();
-    if (mayStillBeGiven || (hardState.isProofElsewhere() && heedsPlace)) {
+    if (mayStillBeGiven || hasOldDisk()) {
       return false;
     }
     long passed = passedNumber();
@@ -199,6 +197,12 @@ public final class ProofHandover {
     hardState.vouch(resources.log().format() >= Formats.DATED_VOUCH ? passed : allOrNone);
     resources.counters().vouched.increment();
     return true;
+  }
+
+  /** A sole member's disk may be moved, since it has no other way to go elsewhere. */
+  public boolean hasOldDisk() {
+    return hardState.isProofElsewhere()
+        && (hardState.roster().size() > 1 || hardState.isDiskKnownOld());
   }
 
   /**
