@@ -79,7 +79,7 @@ Swaps of a failed member held in four runs with over 68,000 edits, but in two th
 
 These come from reading or from one or two runs, and are not confirmed.
 
-- A name that is made on both sides of a split may give `ended` to the watchers of a live board (`BoardLocationCache.latest`).
+- A name that is made on both sides of a split may give `ended` to the watchers of a live board (`BoardLocationCache.latest`). This is fixed: the directory must confirm the other group (`BoardLocationCacheTest`).
 - `intend` on a member that already has the change may cancel another pending intention.
 - A tab with a narrower token of the same subject may adopt stored edits, get `forbidden`, and drop them.
 - One run confirmed nothing for 50 s while its disks were full.

@@ -49,9 +49,9 @@ public final class BoardLocationCache {
   record CachedLocation(Route route, String app, List<Report.Site> sites, long fetchedNanos) {}
 
   private final Siblings<BoardLocationCache> lanes;
-  private final DirectoryForwarder directoryForwarder;
+  private final LookupCoalescer.Lookup keeper;
   private final LookupCoalescer lookups;
-  private final AddressDistributor addresses;
+  private final Consumer<Report.Site> addresses;
   private final Clock clock;
 
   /** The cached locations, least recently used first. */
@@ -71,8 +71,17 @@ public final class BoardLocationCache {
       AddressDistributor addresses,
       Clock clock,
       TimeoutQueue deadlines) {
+    this(lanes, directoryForwarder::refer, addresses::learn, clock, deadlines);
+  }
+
+  BoardLocationCache(
+      Siblings<BoardLocationCache> lanes,
+      LookupCoalescer.Lookup keeper,
+      Consumer<Report.Site> addresses,
+      Clock clock,
+      TimeoutQueue deadlines) {
     this.lanes = lanes;
-    this.directoryForwarder = directoryForwarder;
+    this.keeper = keeper;
     this.lookups = new LookupCoalescer(this::lookUp, deadlines);
     this.addresses = addresses;
     this.clock = clock;
@@ -99,7 +108,7 @@ public final class BoardLocationCache {
 
   /** Updates the cache even if the answer comes too late for those who asked. */
   private void lookUp(Command.Locate question, long deadlineNanos, Consumer<Answer> done) {
-    directoryForwarder.refer(
+    keeper.ask(
         question,
         deadlineNanos,
         answer -> {
@@ -127,7 +136,7 @@ public final class BoardLocationCache {
   }
 
   private void put(CachedLocation location) {
-    location.sites().forEach(addresses::learn);
+    location.sites().forEach(addresses);
     cache.put(location.route().board(), location);
     dropEldest(cache.keySet());
   }
@@ -138,15 +147,23 @@ public final class BoardLocationCache {
    */
   @Nullable Route latest(Route route) {
     CachedLocation cached = cache.get(route.board());
-    if (deleted.contains(route.group())
-        || (cached != null
-            && isTrusted(cached)
-            && cached.route().group().number() > route.group().number())) {
+    if (deleted.contains(route.group())) {
       return null;
     }
-    if (cached == null || clock.nanos() - cached.fetchedNanos() > FRESH_NANOS) {
+    // A higher group may be that of another side, or of a keeper that has yet to leave it.
+    boolean isContested =
+        cached != null && cached.route().group().number() > route.group().number();
+    if (cached == null || isContested || clock.nanos() - cached.fetchedNanos() > FRESH_NANOS) {
       // The group was founded before this lookup, so "no such board" means that it was deleted.
-      refresh(route.board(), () -> addBounded(deleted, route.group()));
+      Runnable end = () -> addBounded(deleted, route.group());
+      refresh(
+          new Command.Locate(route.board(), isContested),
+          found -> {
+            if (isContested && found.group().number() > route.group().number()) {
+              end.run();
+            }
+          },
+          end);
     }
     return cached != null
             && cached.route().group().equals(route.group())
@@ -160,12 +177,20 @@ public final class BoardLocationCache {
   }
 
   /** Starts a background lookup, unless one is in progress. */
-  void refresh(String board, Runnable ifMissing) {
+  void refresh(String board) {
+    refresh(new Command.Locate(board, false), unused -> {}, () -> {});
+  }
+
+  private void refresh(Command.Locate question, Consumer<Route> ifFound, Runnable ifMissing) {
+    String board = question.board();
     if (refreshing.add(board)) {
       fetch(
-          new Command.Locate(board, false),
+          question,
           clock.nanos() + REFRESH_TIMEOUT_NANOS,
-          unused -> refreshing.remove(board),
+          found -> {
+            refreshing.remove(board);
+            ifFound.accept(found);
+          },
           failure -> {
             refreshing.remove(board);
             if (failure instanceof Answer.Invalid

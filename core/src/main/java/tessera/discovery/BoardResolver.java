@@ -184,7 +184,7 @@ public final class BoardResolver {
     Route route = known(name);
     if (!mirror.isWhole()) {
       if (route == null) {
-        locations.refresh(name, () -> {});
+        locations.refresh(name);
       } else {
         route = latest(route);
       }
@@ -195,7 +195,7 @@ public final class BoardResolver {
   /** Checks in the background a route that is only cached, and may be that of a deleted board. */
   public void recheck(String name) {
     if (!mirror.isWhole() && locations.cached(name) != null) {
-      locations.refresh(name, () -> {});
+      locations.refresh(name);
     }
   }
 
