@@ -536,7 +536,7 @@ public final class Directory implements State, StreamedState, EraAware {
     return Objects.equals(sealedEraOf(group), era);
   }
 
-  @Nullable Integer sealedEraOf(GroupId group) {
+  public @Nullable Integer sealedEraOf(GroupId group) {
     if (orphans == null) {
       return deletedBoards.sealedEraOf(group);
     }

@@ -87,6 +87,11 @@ public final class Adoption {
       return era < listedEra && hasReplica ? Effect.FREEZES : Effect.NONE;
     }
 
+    /** Returns the latest era that its server still knows of after that adoption, or 0. */
+    public int latestEraAfter(ClusterId own, ClusterId target) {
+      return isForeign(era, own, target) ? 0 : isForeign(heardEra, own, target) ? era : heardEra;
+    }
+
     private boolean isForeign(int someEra, ClusterId own, ClusterId target) {
       return !target.descendsFrom(own)
           && Directory.issuerOf(group, someEra) >= own.generationsSharedWith(target);

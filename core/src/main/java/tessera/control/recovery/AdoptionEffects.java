@@ -3,7 +3,10 @@ package tessera.control.recovery;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -18,23 +21,50 @@ import tessera.group.api.GroupId;
 record AdoptionEffects(ServerId server, List<AdoptionEffects.OnBoard> boards) {
   record OnBoard(Adoption.Holding holding, Effect effect) {}
 
-  /** The copy of the directory must be whole and up to date. */
-  static AdoptionEffects of(Report.Holdings held, Directory adopter) {
+  /**
+   * Judges lanes that are adopted together. Any of them may bring a later era of a board that is
+   * not listed, which then supersedes the others' replicas. The copy of the directory must be whole
+   * and up to date.
+   */
+  static List<AdoptionEffects> of(Collection<Report.Holdings> lanes, Directory adopter) {
+    var latestEras = new HashMap<GroupId, Integer>();
+    for (Report.Holdings lane : lanes) {
+      for (Adoption.Holding holding : holdingsOf(lane)) {
+        int era = holding.latestEraAfter(lane.cluster(), adopter.clusterId());
+        latestEras.merge(holding.group(), era, Math::max);
+      }
+    }
+    return lanes.stream().map(lane -> of(lane, latestEras, adopter)).toList();
+  }
+
+  private static List<Adoption.Holding> holdingsOf(Report.Holdings lane) {
+    return lane.boards().stream()
+        .map(
+            each ->
+                new Adoption.Holding(
+                    new GroupId(each.group()),
+                    each.board(),
+                    each.era(),
+                    each.heardEra(),
+                    each.hasReplica(),
+                    requireNonNullElse(each.unsealedEra(), each.era())))
+        .toList();
+  }
+
+  private static AdoptionEffects of(
+      Report.Holdings held, Map<GroupId, Integer> latestEras, Directory adopter) {
     var boards = new ArrayList<OnBoard>();
-    for (Report.Holdings.Board each : held.boards()) {
-      var holding =
-          new Adoption.Holding(
-              new GroupId(each.group()),
-              each.board(),
-              each.era(),
-              each.heardEra(),
-              each.hasReplica(),
-              requireNonNullElse(each.unsealedEra(), each.era()));
-      BoardEntry listed = adopter.boardOf(holding.group());
+    for (Adoption.Holding holding : holdingsOf(held)) {
+      GroupId group = holding.group();
+      BoardEntry listed = adopter.boardOf(group);
       int listedEra =
-          listed == null ? Math.max(holding.era(), holding.heardEra()) : listed.roster().era();
+          listed != null
+              ? listed.roster().era()
+              : Math.max(
+                  latestEras.getOrDefault(group, 0),
+                  requireNonNullElse(adopter.sealedEraOf(group), 0));
       Effect effect = holding.effectOf(held.cluster(), adopter.clusterId(), listedEra);
-      if (effect == Effect.NONE && listed == null && becomesCopy(holding, adopter)) {
+      if (listed == null && becomesCopy(holding, adopter)) {
         effect = Effect.SETS_ASIDE;
       }
       if (effect != Effect.NONE) {

@@ -66,8 +66,8 @@ public record ServerAdoption(
         () -> {
           Directory copy = mirror.directory();
           List<Report.Adoption.Effect> effects =
-              request.holdings().lanes().stream()
-                  .flatMap(lane -> AdoptionEffects.of(lane, copy).describe(false).stream())
+              AdoptionEffects.of(request.holdings().lanes(), copy).stream()
+                  .flatMap(lane -> lane.describe(false).stream())
                   .distinct()
                   .toList();
           Optional<String> mismatch =
@@ -242,8 +242,7 @@ public record ServerAdoption(
     }
 
     private void protectWorkingBoards() {
-      List<AdoptionEffects> effects =
-          foreign.values().stream().map(it -> AdoptionEffects.of(it, mirror.directory())).toList();
+      List<AdoptionEffects> effects = AdoptionEffects.of(foreign.values(), mirror.directory());
       List<BoardEntry> atRisk =
           effects.stream()
               .filter(unused -> !order.setsAside())
