@@ -25,5 +25,5 @@ A drain that was both ordered and undone in the lost edits can return.
 
 ## What is left
 
-A drain stays lost if the directory would now refuse it, as for a server with a board that has no majority. So does the removal of a server of which the survivor has no record.
+Since format 13 the directory takes such an order even if it would refuse a new one. Repeating it until it passed was rejected: a restart of the keeper would lose it, and an undrain of a server that seems active leaves no trace that could stop it.
 A pin or a deletion that is on no surviving disk cannot be restored by any means.

@@ -77,7 +77,14 @@ record ServerRules(Directory directory, LoadIndex loads) {
     if (old.duty() == assign.duty()) {
       return ChangeRejection.STALE.because("that was asked before");
     }
-    Optional<Rejection> objection = old.isActive() ? objectionToEmptying(assign) : Optional.empty();
+    if (assign.wasTaken() != null && !directory.isRecovering()) {
+      return ChangeRejection.STALE.because("an operator may have decided otherwise since");
+    }
+    // Its operator may already count on the order. The boards that cannot move yet wait.
+    Optional<Rejection> objection =
+        old.isActive() && assign.wasTaken() == null
+            ? objectionToEmptying(assign)
+            : Optional.empty();
     if (objection.isEmpty()) {
       int number =
           assign.duty() == FleetPosition.Duty.REMOVED

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryChange;
@@ -16,8 +17,8 @@ import tessera.runtime.Clock;
 
 /**
  * Orders again the drains, undrains and removals that a keeper's mirror showed before the directory
- * lost edits. The directory judges each as it would an operator's. That ends with the recovery,
- * since an operator may have decided otherwise by then.
+ * lost edits. The directory takes each, even if it would refuse a new one. That ends with the
+ * recovery, since an operator may have decided otherwise by then.
  */
 public final class DrainRecovery implements DirectoryMirror.Listener {
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
@@ -25,7 +26,7 @@ public final class DrainRecovery implements DirectoryMirror.Listener {
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
   private final Clock.Timer timer;
-  private final Map<ServerId, Duty> lost = new TreeMap<>();
+  private final Map<ServerId, FleetPosition> lost = new TreeMap<>();
 
   public DrainRecovery(DirectoryMirror mirror, DirectoryClient directory, Clock clock) {
     this.mirror = mirror;
@@ -36,7 +37,7 @@ public final class DrainRecovery implements DirectoryMirror.Listener {
   @Override
   public void onEraBegun(Directory former) {
     if (former.isWhole()) {
-      former.positions().forEach(position -> lost.put(position.id(), position.duty()));
+      former.positions().forEach(position -> lost.put(position.id(), position));
       mirror.directory().positions().forEach(this::onPositionChanged);
       timer.setWithin(0);
     }
@@ -44,7 +45,8 @@ public final class DrainRecovery implements DirectoryMirror.Listener {
 
   @Override
   public void onPositionChanged(FleetPosition position) {
-    if (position.duty() == Duty.REMOVED || position.duty() == lost.get(position.id())) {
+    FleetPosition former = lost.get(position.id());
+    if (position.duty() == Duty.REMOVED || (former != null && position.duty() == former.duty())) {
       lost.remove(position.id());
     }
   }
@@ -54,8 +56,14 @@ public final class DrainRecovery implements DirectoryMirror.Listener {
     if (!copy.isRecovering() || mirror.isDisowned()) {
       lost.clear();
     }
-    for (var duty : new TreeMap<>(lost).entrySet()) {
-      var order = new DirectoryChange.Assign(duty.getKey(), duty.getValue(), List.of());
+    for (FleetPosition former : List.copyOf(lost.values())) {
+      if (copy.position(former.id()) == null && former.duty() == Duty.REMOVED) {
+        // No mirror offers a removed server, which would join as a new one.
+        var offer = new DirectoryChange.Adopt(List.of(former.server()), List.of(), List.of());
+        directory.submit(new DirectoryChange.Within(copy.cluster(), offer), unused -> {});
+      }
+      Boolean wasTaken = copy.format() >= Formats.LOST_DUTIES ? true : null;
+      var order = new DirectoryChange.Assign(former.id(), former.duty(), List.of(), null, wasTaken);
       directory.submit(new DirectoryChange.Within(copy.cluster(), order), unused -> {});
       timer.setAfter(RETRY_NANOS);
     }

@@ -139,6 +139,9 @@ public final class Formats {
   /** An accepted loss can leave out the boards with edits whose fate is unknown. */
   public static final int SURE_LOSSES = 13;
 
+  /** A recovering directory takes a drain or a removal back without judging it again. */
+  public static final int LOST_DUTIES = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

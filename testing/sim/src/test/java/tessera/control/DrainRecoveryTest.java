@@ -13,7 +13,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
@@ -82,7 +81,6 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "it is ordered again only for 5 s", withExceptions = Violation.class)
   void aDrainThatMustWaitForAServerOutlivesALossOfTheDirectory() {
     beginUnchecked(FleetLayout.of(6));
     fleet.createBoard("north", D, E, F);
@@ -102,6 +100,21 @@ final class DrainRecoveryTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
 
     Violation.require(dutyOfF() == Duty.DRAINED, "a confirmed drain stays", "%s", dutyOfF());
+  }
+
+  @Test
+  void soDoesTheRemovalOfAServerThatTheSurvivorNeverKnew() {
+    beginUnchecked(FleetLayout.of(5));
+    fleet.runFor(NOTICED);
+    fleet.crash(C);
+    await(fleet.addServer()::isReady);
+    order(new Command.Remove(F), A);
+    fleet.runFor(NOTICED);
+    fleet.crash(F);
+
+    goOnFromCWithout(A, B);
+
+    assertThat(dutyOfF()).isEqualTo(Duty.REMOVED);
   }
 
   private void missOrder(Command command) {
