@@ -84,7 +84,7 @@ These come from reading or from one or two runs, and are not confirmed.
 - A tab with a narrower token of the same subject may adopt stored edits, get `forbidden`, and drop them.
 - One run confirmed nothing for 50 s while its disks were full.
 - A neighbour whose directory lags may clear a drain too early. A new disk that is started twice may wait for any stuck copy in the fleet.
-- A recovery of the directory skips unopened replicas, so a board that no mirror lists may be 404 until it is opened.
+- A recovery of the directory skips unopened replicas, so a board that no mirror lists may be 404 until it is opened. This is fixed: the recovery waits for that server (`UnopenedBoardTest`).
 - A dead server that had the only kept copies was shown as "down drained".
 - Redoing compares hashes and not names, so two edits with one effect may leave a name in the history twice. It may start ten minutes late, and an answer with `beforeLoss` does not end it.
 - Under a faked monotonic clock, SIGTERM did not end the servers in ten minutes.

@@ -220,7 +220,8 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
       return false;
     }
     noteChanged();
-    return !(hasUndecidedReplica && clock.nanos() < endNanos)
+    return changed.isEmpty()
+        && !(hasUndecidedReplica && clock.nanos() < endNanos)
         && strangers.isEmpty()
         && !owesRestoreEnd()
         && isEmpty(lost.nextOffer(mirror.directory()));
@@ -278,9 +279,19 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
         .toList();
   }
 
+  /** An unopened replica cannot be offered, and stays until it opens or its board is listed. */
   private void noteChanged() {
     changed.forEach(this::noteIfFounded);
-    changed.clear();
+    changed.removeIf(group -> !isUnopenedAndUnknown(group));
+  }
+
+  private boolean isUnopenedAndUnknown(GroupId group) {
+    Board replica = boards.get(group);
+    Directory copy = mirror.directory();
+    return replica != null
+        && replica.isUnopened()
+        && copy.boardOf(group) == null
+        && !copy.isOrphan(group);
   }
 
   /**

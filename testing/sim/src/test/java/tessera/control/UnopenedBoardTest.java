@@ -3,6 +3,8 @@ package tessera.control;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -13,11 +15,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.FleetJson;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.log.Log;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -28,6 +32,7 @@ import tessera.sim.fleet.SimulatedFleet;
 final class UnopenedBoardTest {
   private static final long SMALL_BYTES = 3 << 20;
   private static final long LARGE_BYTES = 32 << 20;
+  private static final int MIRROR_LEDGER = 1;
 
   private SimulatedFleet fleet = fleetWith(1);
 
@@ -126,6 +131,31 @@ final class UnopenedBoardTest {
         .asString()
         .contains("\"hash\":null")
         .doesNotContain("\"hash\":\"");
+  }
+
+  @Test
+  void aRecoveredDirectoryDoesNotDenyAnUnopenedBoardThatNoMirrorLists() {
+    fleet.foundCluster();
+    fleet.runFor(ofSeconds(5));
+    fleet.crash(C);
+    boardOf("large", 900);
+    fleet.runFor(ofSeconds(5));
+    fleet.wipe(A, B, E, F);
+    Log log = fleet.server(D).node(0).stack().log();
+    fleet.server(D).inNextTurn(() -> log.ledger(Log.Namespace.SERVER, MIRROR_LEDGER).erase());
+    restartWith(SMALL_BYTES, D);
+    fleet.restart(C);
+    fleet.runFor(ofSeconds(3));
+    fleet.order(new Command.AcceptLoss(List.of(A, B, E, F), ".directory", true), C, 1);
+    fleet.runFor(ofSeconds(10));
+    fleet.restart(A, B, E, F);
+    fleet.runFor(ofSeconds(30));
+
+    assertThat(fleet.ask(new Command.Describe("large"), C)).isInstanceOf(Answer.Refused.class);
+
+    restartWith(LARGE_BYTES, D);
+    fleet.runFor(ofSeconds(30));
+    assertThat(fleet.ask(new Command.Describe("large"), C)).isInstanceOf(Report.Board.class);
   }
 
   @Test
