@@ -1,5 +1,3 @@
-What this entry leaves open is now [a stated assumption](../decisions/assumptions.md), and a passing test has replaced its expected failure.
-
 # One name meant two boards after a loss of the directory
 
 ## How it showed
@@ -48,6 +46,14 @@ Any fix must put the knowledge of a new server on every disk that may survive al
 The first would not even suffice at that price. A group may have one old disk, and that disk may be the survivor. Whatever a member had acknowledged before the board was made, it can come back from a copy that is older than the board's servers.
 So no rule for the time *before* the loss can help, and a rule for the time after it has only three inputs: the survivor's disk, the servers that answer, and the operator.
 The first two are the same in both runs. The third is used: `accept-loss` asks for the names, and waits for each. A further step in which the operator confirms that the list is complete would ask the same person the same question, and a wrong answer would show the same bug.
+
+## The operator's word after all
+
+The last argument was wrong in one respect: an operator who is asked nothing gives a wrong answer by default. A recovery now awaits `unlisted-servers`, as a rebuild from an excerpt did, unless the intact survivors meet every majority. That needed no new format.
+A backup is still taken meanwhile, since refusing it would save no forgotten board.
+
+We wanted to spare the common case, in which a survivor sees the other members' ports close. A packet filter that rejects gives the same reports while the others go on, so that proves nothing.
+`UnlistedServersTest` has the cases. In other simulations `RecoveryCloser` gives the word at once, so they still cover a word that is false.
 
 ## The attempt to break it
 

@@ -158,7 +158,8 @@ public final class BackupRequestHandler {
     Optional<Report.KeptCopy> unread = copies.stream().filter(it -> it.seq() == null).findAny();
     if (!mirror.isWhole()) {
       return RoutingRefusals.catchingUp("this server has just given up the whole directory");
-    } else if (mirror.directory().whyIncomplete().isPresent()) {
+    } else if (mirror.directory().whyIncomplete().isPresent()
+        && !mirror.directory().awaitsOnlyConfirmation()) {
       return RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow());
     } else if (unread.isPresent() && list.isForOldCommand()) {
       return RoutingRefusals.catchingUp(

@@ -40,6 +40,8 @@ import tessera.group.api.StreamedState;
  * DirectoryExcerpt}s. Those entries are correct, but the absence of an entry proves nothing.
  */
 public final class Directory implements State, StreamedState, EraAware {
+  /** The name by which an operator says that no other server is missing after a loss. */
+  public static final ServerId UNLISTED = Era.UNLISTED;
 
   /**
    * The part of the state that is neither a server nor a board.
@@ -432,6 +434,14 @@ public final class Directory implements State, StreamedState, EraAware {
         "%s, and waits for %d servers, such as %s: start them, or remove them if they are gone"
             .formatted(
                 recovering, awaitedServers().size(), awaitedServers().stream().limit(8).toList()));
+  }
+
+  /**
+   * Whether only an operator's word is missing that there are no other servers. A directory that
+   * was rebuilt from an excerpt has kept no edit, and is likely to lack some.
+   */
+  public boolean awaitsOnlyConfirmation() {
+    return !isRecovering() && era().keptSeq() > 0 && awaitedServers().equals(List.of(UNLISTED));
   }
 
   /** Returns the time of the founding in seconds: 0 before it, and 1 if it was not recorded. */

@@ -28,8 +28,8 @@ record Era(
   static final Era FIRST = new Era(0, 0, false, List.of(), null);
 
   /**
-   * Stands among the awaited servers for all that a directory cannot name, because it was rebuilt
-   * from an excerpt. The operator removes it like any other server.
+   * Stands among the awaited servers for all that a recovered directory may not know of. The
+   * operator removes it like any other server.
    */
   static final ServerId UNLISTED = new ServerId("unlisted-servers");
 

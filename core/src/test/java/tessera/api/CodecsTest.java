@@ -312,7 +312,8 @@ class CodecsTest {
                 List.of(new Report.Copying("north", SOME)),
                 List.of(new Report.Gap("north", 3, 4)),
                 SOME,
-                List.of(new Report.SlowBoard("north", SOME))),
+                List.of(new Report.SlowBoard("north", SOME)),
+                SOME),
             new Report.StopCheck(
                 false, 1, List.of(new Report.StopCheck.Board("north", SOME, SOME))),
             Answer.Verdict.WAIT));

@@ -117,7 +117,8 @@ final class ReportBuilder {
             .limit(MAX_CHANGES_SHOWN)
             .toList(),
         slow.servers(),
-        slow.boardsHeldUp(directory).limit(MAX_CHANGES_SHOWN).toList());
+        slow.boardsHeldUp(directory).limit(MAX_CHANGES_SHOWN).toList(),
+        directory.awaitedServers().isEmpty() ? null : directory.awaitedServers());
   }
 
   private static int replicasOn(

@@ -114,6 +114,10 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     named.add(servers, mirror.directory().eraNumber(), then);
   }
 
+  boolean hasToldOfStrangers() {
+    return strangers.isEmpty();
+  }
+
   @Override
   public void onEraBegun(Directory former) {
     strangers.addAll(named.awaitedIn(mirror.directory().eraNumber()));

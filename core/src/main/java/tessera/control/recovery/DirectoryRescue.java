@@ -38,7 +38,8 @@ import tessera.routing.TimeoutQueue;
  */
 public final class DirectoryRescue {
   private static final String STRANGERS =
-      " Also name any server that has joined lately and is down, or its boards are forgotten.";
+      " Servers may have joined without the survivors' knowledge, so no board is made or called"
+          + " missing until you run `tessera server remove unlisted-servers`. Do that once `tessera status` lists every server that is left.";
 
   private static final String REBUILD_WARNING =
       "No replica of the directory is left but on %s, so it is rebuilt from this server's mirror,"
@@ -173,7 +174,9 @@ public final class DirectoryRescue {
     void force(Report.Replica best) {
       List<ServerId> survivors = stall.survivors(loss.lost(), best);
       String warning =
-          LossPlan.lossWarning(loss.lost()) + LossPlan.survivorsNote(survivors, best) + STRANGERS;
+          LossPlan.lossWarning(loss.lost())
+              + LossPlan.survivorsNote(survivors, best)
+              + (stall.hasEveryEdit() ? "" : STRANGERS);
       if (!loss.isConfirmed()) {
         answer.accept(report(warning));
         return;
@@ -200,7 +203,7 @@ public final class DirectoryRescue {
 
     /** Two commands that overlap would each make their own server a directory. */
     void rebuild() {
-      String warning = REBUILD_WARNING.formatted(loss.lost());
+      String warning = REBUILD_WARNING.formatted(loss.lost()) + STRANGERS;
       if (!loss.isConfirmed()) {
         answer.accept(report(warning));
         return;
@@ -261,13 +264,22 @@ public final class DirectoryRescue {
             }
           };
       recovery.expect(
-          strangersAmong(loss.lost()),
+          strangers(),
           () -> fleetSurvey.callRoll(List.copyOf(servers), rollCall, rollCallMillis(), check));
+    }
+
+    /** The survivors' disks are the same whether or not the lost edits had taken on servers. */
+    private List<ServerId> strangers() {
+      Stream<ServerId> unnamed =
+          stall.hasEveryEdit() ? Stream.empty() : Stream.of(Directory.UNLISTED);
+      return Stream.concat(strangersAmong(loss.lost()).stream(), unnamed).toList();
     }
 
     private void awaitDirectory(
         ClusterId next, List<ServerId> survivors, List<ServerId> promised, String warning) {
-      if (mirror.directory().clusterId().equals(next)) {
+      // The operator must find the strangers awaited, to be able to remove them.
+      if (mirror.directory().clusterId().equals(next)
+          && (recovery.hasToldOfStrangers() || leftMillis() < MAX_ROLL_CALL_MILLIS)) {
         // The call adopts any server that has met no other.
         var rollCall = new RollCall(next.generation(), survivors, null);
         fleetSurvey.callRoll(

@@ -176,6 +176,18 @@ public record StalledBoard(
         .toList();
   }
 
+  /** Whether every majority includes an intact copy that has answered, so no edit can be lost. */
+  public boolean hasEveryEdit() {
+    long intact =
+        idle().stream()
+            .filter(it -> isIntact(it) && it.epoch() == epoch && it.oldDisk() == null)
+            .map(Report.Replica::server)
+            .filter(server -> !supplanted().contains(server))
+            .distinct()
+            .count();
+    return roster.size() > 1 && roster.size() - intact <= roster.size() / 2;
+  }
+
   /** Whether a majority of intact replicas answers, but not without those that wait for memory. */
   boolean lacksOnlyMemory() {
     List<Report.Replica> intact =

@@ -4,6 +4,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tessera.directory.Directory;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -67,6 +68,11 @@ public final class StatusCommand implements Callable<Integer> {
     printServers(status);
     System.out.println();
     new TroubleReport(status, System.out).print();
+    if (!status.path("awaited").isEmpty()) {
+      System.out.printf(
+          "The recovered directory makes no board, and calls none missing, while it waits for %s. Start each, or run `tessera server remove` with its name. Remove %s once every server that is left is listed above.%n",
+          TextTable.text(status.path("awaited")), Directory.UNLISTED);
+    }
     printFormat(status);
     HalfMoveTable.printPointer(status);
     HistoryReport.print(status);

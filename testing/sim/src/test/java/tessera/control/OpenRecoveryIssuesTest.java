@@ -12,7 +12,6 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,28 +27,6 @@ import tessera.sim.fleet.Ops;
 
 /** Shows the known issues of recovering from a loss. Only each test's last check may fail. */
 final class OpenRecoveryIssuesTest extends TwoDirectoriesScenario {
-  @Test
-  @ExpectedToFail(
-      value = "a directory cannot wait for servers that nobody has named",
-      withExceptions = Violation.class)
-  void aBoardOnServersThatTheSurvivorNeverKnewIsNotDenied() {
-    beginUnchecked(FleetLayout.of(3));
-    fleet.runFor(NOTICED);
-    fleet.crash(C);
-    Stream.generate(fleet::addServer).limit(3).toList().forEach(server -> await(server::isReady));
-    fleet.createBoard("north", D, E, F);
-    fleet.crash(D, E, F);
-    fleet.wipeDirectoryExcept(C);
-    fleet.restart(C);
-    fleet.runFor(NOTICED);
-
-    order(new Command.AcceptLoss(List.of(A, B), DirectoryApp.NAME, true), C);
-    fleet.runFor(AGES);
-
-    Answer read = ask(new Request.Read("north", OptionalLong.empty()), C);
-    Violation.require(!(read instanceof Answer.Invalid), "no board is denied", "%s", read);
-  }
-
   @Test
   void aWatchOfAnEraThatIsSetAsideEnds() {
     beginUnchecked(FleetLayout.of(4));

@@ -167,6 +167,7 @@ public final class SimulatedClient {
   }
 
   public Submission send(Request request, ServerId server) {
+    fleet.recoveryCloser().onSent(request);
     var submission =
         new Submission(fleet, this, request, firstTimeoutNanos, timeoutNanos, maxAttempts);
     submission.attempt(server);

@@ -51,6 +51,7 @@ public final class SimulatedFleet {
 
   private static final Duration COMMAND_TIMEOUT = Duration.ofMillis(1_500);
 
+  private final RecoveryCloser recoveryCloser = new RecoveryCloser(this);
   private final World world;
   private final FleetLayout layout;
   private final ReferenceHistory reference = new ReferenceHistory();
@@ -179,6 +180,15 @@ public final class SimulatedFleet {
   /** Returns the directory's group, for inspection only. */
   public SimulatedBoard directory() {
     return directory;
+  }
+
+  /** Leaves it to the scenario to remove {@code unlisted-servers} after a loss of the directory. */
+  public void leaveRecoveriesOpen() {
+    recoveryCloser.turnOff();
+  }
+
+  RecoveryCloser recoveryCloser() {
+    return recoveryCloser;
   }
 
   /** Returns the client with that name, creating it on first use. */

@@ -178,6 +178,16 @@ final class AcceptLoss {
       side.recordFault("two of the directory's three disks lost", from);
       side.server("s1").start();
       side.server("s2").start();
+      side.require(
+          "the word that no server is missing",
+          () ->
+              side.client.ask(
+                  Action.COMMAND,
+                  "",
+                  "s3",
+                  "POST",
+                  "/v1/servers/unlisted-servers/remove",
+                  Json.object()));
       side.make("hamburg", "s4", "s5", "s6");
       side.client.makeRival("s3", "bremen", List.of("s3", "s5", "s6"));
       side.awaitReady();
