@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tessera.directory.Directory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -121,7 +122,10 @@ public final class ServerCommands {
   private static int empty(String server, String verb, boolean detach, RemoteOptions remote)
       throws InterruptedException {
     JsonNode answer = order(server, verb, remote);
-    if (detach) {
+    if (server.equals(Directory.UNLISTED.name())) {
+      remote.say(answer, "The directory no longer waits for servers that it does not list.");
+      return 0;
+    } else if (detach) {
       remote.say(answer, answer.path("message").asString() + "; `tessera status` shows how far.");
       return 0;
     }
