@@ -38,6 +38,7 @@ class DirectoryLossTest {
       cluster.server("s3").start();
       Await.until(
           "s3 goes on", () -> exitCodeOf("board accept-loss .directory --lost s1,s2 --yes") == 0);
+      run("s3", "server remove unlisted-servers");
       String pinned = "{\"app\": \"berth-plan\", \"servers\": [\"s4\", \"s5\", \"s6\"]}";
       assertThat(admin.insist("PUT", "/v1/boards/hamburg", pinned).code()).isIn(200, 201);
 
