@@ -82,7 +82,7 @@ record ServerRules(Directory directory, LoadIndex loads) {
     }
     // Its operator may already count on the order. The boards that cannot move yet wait.
     Optional<Rejection> objection =
-        old.isActive() && assign.wasTaken() == null
+        (old.isActive() && assign.wasTaken() == null)
             ? objectionToEmptying(assign)
             : Optional.empty();
     if (objection.isEmpty()) {

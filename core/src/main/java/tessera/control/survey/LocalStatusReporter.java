@@ -258,6 +258,6 @@ public final class LocalStatusReporter {
         HistoryCopier.gapsOf(board),
         board.tooSmall(),
         unsure,
-        !isWorking(board) && group.hasOldDisk() ? true : null);
+        (!isWorking(board) && group.hasOldDisk()) ? true : null);
   }
 }
