@@ -36,4 +36,4 @@ Three times the room. A holder that is down for a few seconds is replaced, and a
 
 ## What is left
 
-A frozen replica is not duplicated, because it may yet go on, and then its duplicates would stay as copies that nobody needs. Nor is a copy that its server cannot replay, or one for which no other server has room. History from before a hole, which no request can read, is not sent.
+A copy is not duplicated if its server cannot replay it, nor is one for which no other server has room. History from before a hole, which no request can read, is not sent.

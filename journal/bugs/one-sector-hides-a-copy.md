@@ -28,4 +28,4 @@ One more sync for a copy, or a few bytes for each of its frames.
 
 ## What is left
 
-Lists need format 12 (`theLastCopyOfOneSyncOutlivesASectorInFormat11`, expected to fail). The copies that await their list are known only in memory, so a stop before it is written leaves them with one sector.
+Lists need format 12, so older copies wait for it. A start cannot tell which copies still lack their list, and gives one to each that has none. A sector that fails before then, within a second or on a full disk, still hides that server's copy, which the board's other servers have too.

@@ -201,7 +201,8 @@ public sealed interface Command extends Request {
    * Begins a transfer if the answer is {@link Answer.Reached}. It is {@link Answer.Created} if the
    * server has the copy, or is getting it from another.
    *
-   * @param transfer tells this transfer from all others
+   * @param transfer tells this transfer from all others: the sender's name, its incarnation and a
+   *     count, with slashes between them
    */
   record OfferCopy(
       String board,
@@ -273,8 +274,21 @@ public sealed interface Command extends Request {
    */
   record DenyCopy(String board, List<ServerId> lacking) implements Inquiry {}
 
-  /** Asks for the {@link Report.CopyPlan} for some of a lane's kept copies. */
-  record PlanCopies(ServerId lane, List<String> boards) implements Inquiry {}
+  /**
+   * Asks for the {@link Report.CopyPlan} for some of a lane's kept copies.
+   *
+   * @param waiter the lane's incarnation, if it asks only whether it must wait for a copy before it
+   *     is ready. The copies are then those that its server lacks, and none stands for all
+   */
+  record PlanCopies(
+      ServerId lane,
+      List<String> boards,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long waiter)
+      implements Inquiry {
+    public PlanCopies(ServerId lane, List<String> boards) {
+      this(lane, boards, null);
+    }
+  }
 
   /** Asks for all the {@link Report.Sites}. */
   record ListSites() implements Inquiry {}

@@ -175,7 +175,7 @@ public final class BoardTable {
    */
   public List<Board> frozen() {
     return byId.values().stream()
-        .filter(it -> it.group().isFrozen() || (isFenced.getAsBoolean() && lacksView(it)))
+        .filter(it -> it.group().isSuperseded() || (isFenced.getAsBoolean() && lacksView(it)))
         .filter(BoardTable::mayHaveEdits)
         .toList();
   }
@@ -184,7 +184,7 @@ public final class BoardTable {
   private static boolean mayHaveEdits(Board replica) {
     return replica.isCreated()
         ? !(replica.state() instanceof EraAware)
-        : replica.group().isFrozen() && !replica.group().hasOnlyViews();
+        : replica.group().isSuperseded() && !replica.group().hasOnlyViews();
   }
 
   private static boolean lacksView(Board replica) {

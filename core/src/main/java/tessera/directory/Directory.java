@@ -578,6 +578,11 @@ public final class Directory implements State, StreamedState, EraAware {
     return copies.isDeleted(name) ? List.of() : copies.rowsOf(name);
   }
 
+  /** Counts the deleted ones too, of which that server may not have heard. */
+  public long keptCopiesRecordedOn(ServerId host) {
+    return copies.all().stream().filter(copy -> copy.server().sameHost(host)).count();
+  }
+
   public boolean isDeletedCopy(String name) {
     return copies.isDeleted(name);
   }

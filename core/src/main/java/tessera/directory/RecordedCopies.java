@@ -27,7 +27,7 @@ final class RecordedCopies {
             .map(Report.KeptCopy::board)
             .toList();
     if (report.isSequel() == null) {
-      removeThoseOn(report.member().server()::equals);
+      all().stream().filter(report::replaces).forEach(this::remove);
     }
     report.copies().forEach(this::add);
     deleted.forEach(this::markDeleted);

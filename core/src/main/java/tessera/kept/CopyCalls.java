@@ -3,6 +3,7 @@ package tessera.kept;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
@@ -72,12 +73,24 @@ public record CopyCalls(
     }
   }
 
+  /** A mirror from before the server's registration still has the copies of its former disk. */
+  private Answer answerToWaiter(Command.PlanCopies asked, Directory known) {
+    FleetPosition position = known.position(asked.lane());
+    return position != null
+            && Objects.equals(asked.waiter(), position.server().member().incarnation())
+        ? new Report.CopyPlan(List.of(), new CopyPlacement(known).awaitedBy(asked))
+        : RoutingRefusals.catchingUp(
+            self + " has yet to hear that " + asked.lane() + " has joined");
+  }
+
   private Answer answerTo(Command.Inquiry inquiry) {
     Directory known = mirror.directory();
     if (!mirror.isWhole() || mirror.seq() == 0) {
       return RoutingRefusals.catchingUp(self + " lacks the whole directory");
     } else if (inquiry instanceof Command.PlanCopies plan) {
-      return new CopyPlacement(known).plan(plan);
+      return plan.waiter() == null
+          ? new CopyPlacement(known).plan(plan)
+          : answerToWaiter(plan, known);
     } else if (inquiry instanceof Command.DenyCopy deny) {
       return known.keptCopies(deny.board()).stream()
               .allMatch(it -> deny.lacking().contains(it.server().host()))

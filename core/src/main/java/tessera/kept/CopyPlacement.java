@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
 import tessera.api.Report;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.directory.FleetPosition;
@@ -53,6 +55,50 @@ record CopyPlacement(Directory directory) {
     return one.covers(other) && !other.covers(one) && !directory.isRemoved(one.server());
   }
 
+  /** Returns a copy that the asking server may have lost, and that can still be made good. */
+  @Nullable String awaitedBy(Command.PlanCopies asked) {
+    Stream<String> names =
+        asked.boards().isEmpty()
+            ? directory.keptCopies().stream().map(Report.KeptCopy::board).distinct()
+            : asked.boards().stream();
+    // The record may not show yet that an old disk lacks the copies which it names.
+    Predicate<Report.KeptCopy> isTrue =
+        it -> asked.boards().isEmpty() || !it.server().sameHost(asked.lane());
+    return names
+        .filter(
+            name ->
+                isAwaited(
+                    directory.keptCopies(name).stream().filter(isTrue).toList(), asked.lane()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A server that has the copy again has done its part, even if others find no room for it. */
+  private boolean isAwaited(List<Report.KeptCopy> held, ServerId waiter) {
+    List<Report.KeptCopy> sources = held.stream().filter(this::isSource).toList();
+    // Before that format, a copy that is being read looks like one that never will be.
+    boolean isBeingRead =
+        directory.format() >= Formats.COPY_NOTES
+            && sources.stream().anyMatch(it -> it.seq() == null);
+    List<Report.KeptCopy> read = sources.stream().filter(it -> it.seq() != null).toList();
+    for (Report.KeptCopy source : read) {
+      List<Report.Site> whole = wholeAmong(held, source);
+      if (whole.size() < HOLDERS
+          && whole.stream().noneMatch(it -> it.server().sameHost(waiter))
+          && (isBeingRead || !orderFor(source, held).targets().isEmpty())) {
+        return true;
+      }
+    }
+    return read.isEmpty() && isBeingRead;
+  }
+
+  private boolean isSource(Report.KeptCopy copy) {
+    return copy.note() == null
+        && (copy.setAsideAt() != null || directory.format() >= Formats.DUPLICATED_FROZEN)
+        && !directory.isRemoved(copy.server())
+        && positionOf(copy.server()).noneMatch(FleetPosition::isDown);
+  }
+
   Report.CopyPlan plan(Command.PlanCopies asked) {
     var orders = new ArrayList<Report.CopyPlan.Order>();
     for (String name : asked.boards()) {
@@ -70,15 +116,8 @@ record CopyPlacement(Directory directory) {
   }
 
   private Report.CopyPlan.Order orderFor(Report.KeptCopy own, List<Report.KeptCopy> held) {
-    List<Report.KeptCopy> staying =
-        held.stream().filter(it -> positionOf(it.server()).anyMatch(CopyPlacement::stays)).toList();
-    List<Report.Site> whole =
-        staying.stream()
-            .filter(it -> it.covers(own))
-            .flatMap(it -> positionOf(it.server()))
-            .map(CopyPlacement::siteOf)
-            .distinct()
-            .toList();
+    List<Report.KeptCopy> staying = stayingAmong(held).toList();
+    List<Report.Site> whole = wholeAmong(held, own);
     int missing = Math.max(0, Math.min(HOLDERS - whole.size(), MAX_HOLDERS - staying.size()));
     boolean isLeaving =
         positionOf(own.server()).noneMatch(FleetPosition::isActive)
@@ -89,6 +128,19 @@ record CopyPlacement(Directory directory) {
         missing,
         missing > 0 ? targetsFor(own, held) : List.of(),
         isLeaving ? whole : List.of());
+  }
+
+  private Stream<Report.KeptCopy> stayingAmong(List<Report.KeptCopy> held) {
+    return held.stream().filter(it -> positionOf(it.server()).anyMatch(CopyPlacement::stays));
+  }
+
+  private List<Report.Site> wholeAmong(List<Report.KeptCopy> held, Report.KeptCopy copy) {
+    return stayingAmong(held)
+        .filter(it -> it.covers(copy))
+        .flatMap(it -> positionOf(it.server()))
+        .map(CopyPlacement::siteOf)
+        .distinct()
+        .toList();
   }
 
   /** All holders of a copy get the same list, so they do not each make a duplicate of their own. */

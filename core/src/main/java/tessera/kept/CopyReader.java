@@ -37,6 +37,7 @@ final class CopyReader {
   private static final int MAX_WAITING = 256;
 
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
+  private static final long STUCK_NANOS = SECONDS.toNanos(30);
 
   private static final long ROOM_POLL_NANOS = MILLISECONDS.toNanos(100);
   private static final CopyRoom.Purpose REPLAYS = new CopyRoom.Purpose("kept copies", 1);
@@ -49,22 +50,29 @@ final class CopyReader {
       Request request,
       Consumer<Answer> answer) {}
 
-  private record Pass(String name, SetAsideCursor cursor, CopyReplay replay) {
+  /**
+   * A frozen replica keeps its name when it is set aside, so the name does not say which log it is.
+   */
+  private record Pass(Job first, SetAsideCursor cursor, CopyReplay replay) {
     boolean mayServe(Job job) {
-      return name.equals(job.name()) && replay.mayServe(job.request());
+      return first.name().equals(job.name())
+          && first.copy().equals(job.copy())
+          && replay.mayServe(job.request());
     }
   }
 
   private final SetAsideCopies setAside;
   private final List<App> apps;
   private final LongSupplier roomBytes;
-  private final BiConsumer<String, CopySummary> onReadThrough;
+  private final BiConsumer<Job, CopySummary> onReadThrough;
   private final CopyRoom.Claim claim;
   private final Clock.Timer roomTimer;
   private final Clock.Timer idleTimer;
   private final Counter replays;
   private final Counter refused;
   private final ArrayDeque<Job> waiting = new ArrayDeque<>();
+  private final Clock clock;
+  private long movedNanos;
   private Worker worker;
   private @Nullable Pass pass;
 
@@ -76,11 +84,12 @@ final class CopyReader {
       List<App> apps,
       LongSupplier roomBytes,
       CopyRoom copyRoom,
-      BiConsumer<String, CopySummary> onReadThrough,
+      BiConsumer<Job, CopySummary> onReadThrough,
       Clock clock,
       Metrics metrics) {
     this.setAside = setAside;
     this.apps = apps;
+    this.clock = clock;
     this.roomBytes = roomBytes;
     this.onReadThrough = onReadThrough;
     this.worker = Worker.onTimersOf(clock);
@@ -96,12 +105,18 @@ final class CopyReader {
     worker = other;
   }
 
+  /** Whether it has long been waiting for the disk, an app or memory. */
+  boolean isStuck() {
+    return !waiting.isEmpty() && clock.nanos() - movedNanos > STUCK_NANOS;
+  }
+
   /** Answers exactly once, possibly within this call. */
   void submit(Job job) {
     if (waiting.size() >= MAX_WAITING) {
       refused.increment();
       job.answer().accept(RoutingRefusals.overloaded("too many reads await the kept copies"));
     } else {
+      movedNanos = waiting.isEmpty() ? clock.nanos() : movedNanos;
       waiting.add(job);
       proceed();
     }
@@ -155,7 +170,7 @@ final class CopyReader {
     if (pass == null || !pass.mayServe(job)) {
       replays.increment();
       var replay = new CopyReplay(job.name(), job.copy(), apps, job.renumbering());
-      pass = new Pass(job.name(), setAside.open(job.copy()), replay);
+      pass = new Pass(job, setAside.open(job.copy()), replay);
     }
     Pass open = pass;
     long room = roomBytes.getAsLong();
@@ -169,9 +184,10 @@ final class CopyReader {
   private void onStep(Pass open) {
     CopySummary summary = open.replay().summary();
     if (summary != null) {
-      onReadThrough.accept(open.name(), summary);
+      onReadThrough.accept(open.first(), summary);
     }
     isBusy = false;
+    movedNanos = clock.nanos();
     proceed();
   }
 }

@@ -23,7 +23,7 @@ import tessera.runtime.Clock;
  * leaves nothing.
  */
 public final class CopyReceiver {
-  private static final int MAX_TRANSFERS = 16;
+  private static final int MAX_TRANSFERS = 64;
 
   /** An offer lacks the size of the history, so a copy that is too large is found out late. */
   private static final long RESPITE_NANOS = MINUTES.toNanos(10);
@@ -34,6 +34,7 @@ public final class CopyReceiver {
     final KeptHistory history;
     final Clock.Timer idleTimer = clock.timer(this::abandon);
     int pieces;
+    boolean isComplete;
 
     Transfer(String id, SetAsideCopies.Arrival arrival) {
       this.id = id;
@@ -75,6 +76,12 @@ public final class CopyReceiver {
 
   private Answer onOffer(Command.OfferCopy offer) {
     String name = offer.board();
+    Transfer earlier = transfers.get(name);
+    if (earlier != null
+        && !earlier.isComplete
+        && senderOf(earlier.id).equals(senderOf(offer.transfer()))) {
+      earlier.abandon(); // Its sender has restarted, or has set the frozen replica aside.
+    }
     if (copies.knows(name) || transfers.containsKey(name)) {
       return new Answer.Created(false);
     } else if (transfers.size() >= MAX_TRANSFERS
@@ -130,6 +137,7 @@ public final class CopyReceiver {
         archive.afterRoom(done);
       }
       case END -> {
+        transfer.isComplete = true;
         transfer.idleTimer.cancel();
         archive.afterWritten(
             () -> {
@@ -140,6 +148,10 @@ public final class CopyReceiver {
         archive.hurry();
       }
     }
+  }
+
+  private static String senderOf(String transfer) {
+    return transfer.replaceFirst("/[^/]*/[^/]*$", "");
   }
 
   private static Answer noRoomFor(String name) {

@@ -209,7 +209,8 @@ final class CopyReplay {
         marks.isEmpty() && ended.mayHaveEarlierEdits()
             ? List.of(new CopySummary.Mark(snapshot.seq(), snapshot.hash(), null))
             : marks.stream()
-                .map(it -> new CopySummary.Mark(found.applyAsLong(it.seq()), it.hash(), it.id()))
+                .map(
+                    it -> new CopySummary.Mark(found.applyAsLong(it.seq()), it.hash(), it.digest()))
                 .toList();
     summary =
         new CopySummary(

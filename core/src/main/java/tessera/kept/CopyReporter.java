@@ -5,9 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -90,11 +91,7 @@ public final class CopyReporter implements DirectoryMirror.Listener {
   }
 
   private void reportForLists() {
-    Set<String> names =
-        Stream.ofNullable(recorded)
-            .flatMap(List::stream)
-            .map(Report.KeptCopy::board)
-            .collect(toSet());
+    Set<String> names = recorded == null ? Set.of() : namesIn(recorded);
     if (format < Formats.RECORDED_COPIES
         || copies.listLasting().stream().allMatch(it -> names.contains(it.board()))) {
       answerLists();
@@ -111,23 +108,50 @@ public final class CopyReporter implements DirectoryMirror.Listener {
   }
 
   private void report() {
-    List<Report.KeptCopy> now = copies.listLasting();
-    if (isReporting || format < Formats.RECORDED_COPIES || now.equals(recorded)) {
+    if (isReporting || format < Formats.RECORDED_COPIES) {
       return;
     }
-    isReporting = true;
-    hasHadCopies = true;
-    send(now, 0, cluster);
+    List<Report.KeptCopy> now =
+        copies.listLasting().stream().sorted(Comparator.comparing(Report.KeptCopy::board)).toList();
+    if (!now.equals(recorded)) {
+      isReporting = true;
+      hasHadCopies = true;
+      send(changesTowards(now).iterator(), now, cluster);
+    }
   }
 
-  private void send(List<Report.KeptCopy> all, int from, long told) {
-    int to = Math.min(all.size(), from + MAX_COPIES);
+  /** No copy that stays may be off the record between two changes, as all-clears rely on it. */
+  private List<DirectoryChange> changesTowards(List<Report.KeptCopy> now) {
+    Set<Report.KeptCopy> known = recorded == null ? Set.of() : Set.copyOf(recorded);
+    boolean isAddition = recorded != null && namesIn(now).containsAll(namesIn(recorded));
+    List<Report.KeptCopy> rows =
+        isAddition ? now.stream().filter(it -> !known.contains(it)).toList() : now;
+    var changes = new ArrayList<DirectoryChange>();
+    for (int from = 0; from == 0 || from < rows.size(); from += MAX_COPIES) {
+      int to = Math.min(rows.size(), from + MAX_COPIES);
+      boolean isRanged = !isAddition && format >= Formats.COPY_NOTES;
+      changes.add(
+          new DirectoryChange.RecordCopies(
+              self,
+              rows.subList(from, to),
+              (isAddition || (!isRanged && from > 0)) ? true : null,
+              isRanged && from > 0 ? rows.get(from - 1).board() : null,
+              isRanged && to < rows.size() ? rows.get(to - 1).board() : null));
+    }
+    return changes;
+  }
+
+  private static Set<String> namesIn(List<Report.KeptCopy> rows) {
+    return rows.stream().map(Report.KeptCopy::board).collect(toSet());
+  }
+
+  private void send(Iterator<DirectoryChange> changes, List<Report.KeptCopy> all, long told) {
     directory.submit(
-        new DirectoryChange.RecordCopies(self, all.subList(from, to), from > 0 ? true : null),
+        changes.next(),
         outcome -> {
           boolean isTaken = outcome instanceof Answer.Confirmed && told == cluster;
-          if (isTaken && to < all.size()) {
-            send(all, to, told);
+          if (isTaken && changes.hasNext()) {
+            send(changes, all, told);
           } else {
             isReporting = false;
             recorded = isTaken ? all : null;

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
@@ -137,33 +136,64 @@ public record CopyRouter(
    */
   private void delete(Request request, long deadlineNanos, Consumer<Answer> answer) {
     String name = boardIn(request);
-    var answers = new ArrayList<Answer>();
-    ObjIntConsumer<Answer> gather =
-        (given, expected) -> {
-          answers.add(given);
-          if (answers.size() == expected) {
-            answer.accept(
-                answers.stream()
-                    .filter(it -> !isNotFound(it))
-                    .min(
-                        Comparator.comparingInt(
-                            it -> it instanceof Report ? 0 : it instanceof Answer.Refused ? 2 : 1))
-                    .orElse(KeptCopies.deleted(name)));
-          }
-        };
     locate(
         name,
         deadlineNanos,
-        holders ->
-            holders.forEach(
+        holders -> deleteOnMakerFirst(holders, request, deadlineNanos, answer),
+        given -> answer.accept(outcomeOfDeletion(name, List.of(given))));
+  }
+
+  /** Only the server that made a copy knows whether it is still a frozen replica. */
+  private void deleteOnMakerFirst(
+      List<ServerId> holders, Request delete, long deadlineNanos, Consumer<Answer> answer) {
+    String name = boardIn(delete);
+    var others = new ArrayList<>(holders);
+    var answers = new ArrayList<Answer>();
+    Runnable askOthers =
+        () ->
+            others.forEach(
                 holder ->
                     calls.ask(
                         holder,
                         name,
-                        request,
+                        delete,
                         deadlineNanos,
-                        it -> gather.accept(it, holders.size()))),
-        given -> gather.accept(given, 1));
+                        given -> {
+                          answers.add(given);
+                          if (answers.size() == holders.size()) {
+                            answer.accept(outcomeOfDeletion(name, answers));
+                          }
+                        }));
+    ServerId maker =
+        holders.stream().filter(it -> KeptCopyName.mayBeOn(name, it)).findFirst().orElse(null);
+    if (maker == null || holders.size() == 1) {
+      askOthers.run();
+      return;
+    }
+    others.remove(maker);
+    long soonNanos = deadlineNanos - (deadlineNanos - calls.deadlines().nanos()) / 2;
+    calls.ask(
+        maker,
+        name,
+        delete,
+        soonNanos,
+        given -> {
+          if (given instanceof Answer.Invalid && !isNotFound(given)) {
+            answer.accept(given);
+          } else {
+            answers.add(given);
+            askOthers.run();
+          }
+        });
+  }
+
+  private static Answer outcomeOfDeletion(String name, List<Answer> answers) {
+    return answers.stream()
+        .filter(it -> !isNotFound(it))
+        .min(
+            Comparator.comparingInt(
+                it -> it instanceof Report ? 0 : it instanceof Answer.Refused ? 2 : 1))
+        .orElse(KeptCopies.deleted(name));
   }
 
   /** Answers a request that another server, or this one, has forwarded here. */

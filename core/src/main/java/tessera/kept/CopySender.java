@@ -41,6 +41,7 @@ final class CopySender {
   private final CopySummary summary;
   private final SetAsideCursor cursor;
   private final String transfer;
+  private final long setAsideAt;
   private final ServerId target;
   private final BooleanSupplier isKept;
   private final CopyCalls calls;
@@ -53,6 +54,7 @@ final class CopySender {
       CopySummary summary,
       SetAsideCursor cursor,
       String transfer,
+      long setAsideAt,
       ServerId target,
       BooleanSupplier isKept,
       CopyCalls calls,
@@ -61,6 +63,7 @@ final class CopySender {
     this.summary = summary;
     this.cursor = cursor;
     this.transfer = transfer;
+    this.setAsideAt = setAsideAt;
     this.target = target;
     this.isKept = isKept;
     this.calls = calls;
@@ -88,7 +91,7 @@ final class CopySender {
             kept.name,
             transfer,
             kept.original(),
-            copy.wallMillis(),
+            setAsideAt,
             copy.bytes(),
             copy.isPacked(),
             isIntact),

@@ -15,9 +15,9 @@ import tessera.group.store.SetAsideCopies;
 import tessera.runtime.Clock;
 
 /**
- * Keeps each of this lane's kept copies on {@linkplain CopyPlacement#HOLDERS three} servers. It
- * asks for a plan every few seconds, and follows it for one copy at a time. It stores nothing, so a
- * crash only makes it begin again.
+ * Keeps each of this lane's kept copies and frozen replicas on {@linkplain CopyPlacement#HOLDERS
+ * three} servers. It asks for a plan every few seconds, and follows it for a few copies at a time.
+ * It stores nothing, so a crash only makes it begin again.
  *
  * <p>A server that is drained gives a copy up once two that stay have just said that their disks
  * have all that this one's may have, log and history. A server that is leaving says that of no
@@ -33,10 +33,16 @@ public final class CopySpreader {
   private static final int COPIES_PER_PLAN = 1_000;
   private static final int LEAST_HEIRS = 2;
 
+  /** So many small copies are under way at once, or one large one. */
+  private static final int MAX_LOAD = 16;
+
+  private static final int SMALL_BYTES = 64 << 10;
+
   private final Member self;
   private final KeptCopies copies;
   private final SetAsideCopies setAside;
   private final CopyCalls calls;
+  private final Clock clock;
   private final Clock.Timer timer;
   private final ArrayDeque<String> unplanned = new ArrayDeque<>();
   private final ArrayDeque<Report.CopyPlan.Order> orders = new ArrayDeque<>();
@@ -45,12 +51,18 @@ public final class CopySpreader {
   private boolean isRunning;
   private boolean hasTransferFailed;
 
+  /** Small copies mostly wait for syncs, but a link may be too narrow for many at once. */
+  private int window = MAX_LOAD;
+
+  private int load;
+
   public CopySpreader(
       Member self, KeptCopies copies, SetAsideCopies setAside, CopyCalls calls, Clock clock) {
     this.self = self;
     this.copies = copies;
     this.setAside = setAside;
     this.calls = calls;
+    this.clock = clock;
     this.timer = clock.timer(this::step);
   }
 
@@ -61,7 +73,7 @@ public final class CopySpreader {
   }
 
   private void wake() {
-    if (!isRunning && setAside.lostCopies() > 0) {
+    if (!isRunning) {
       isRunning = true;
       proceed();
     }
@@ -72,15 +84,39 @@ public final class CopySpreader {
   }
 
   private void step() {
-    if (!orders.isEmpty()) {
-      follow(orders.removeFirst());
-    } else if (!unplanned.isEmpty()) {
-      askForPlan();
-    } else if (setAside.lostCopies() == 0) {
-      isRunning = false;
+    while (!orders.isEmpty() && (load == 0 || load + loadOf(orders.getFirst()) <= window)) {
+      Report.CopyPlan.Order order = orders.removeFirst();
+      int share = loadOf(order);
+      load += share;
+      follow(order, () -> unload(share));
+    }
+    if (load > 0 || !orders.isEmpty()) {
+      return;
+    }
+    timer.cancel();
+    if (unplanned.isEmpty()) {
+      endRound();
     } else {
+      askForPlan();
+    }
+  }
+
+  private int loadOf(Report.CopyPlan.Order order) {
+    LocalCopy kept = copies.find(order.board());
+    return kept != null && kept.copy.bytes() > SMALL_BYTES ? MAX_LOAD : 1;
+  }
+
+  private void unload(int share) {
+    load -= share;
+    proceed();
+  }
+
+  private void endRound() {
+    List<String> names = copies.namesToSpread();
+    isRunning = !names.isEmpty();
+    if (isRunning) {
       if (calls.hasDuplicates()) {
-        unplanned.addAll(copies.namesSetAside());
+        unplanned.addAll(names);
         copies.onChanged(); // Nothing else tells of history that has been found damaged.
       }
       pauseNanos = hasTransferFailed ? Math.min(2 * pauseNanos, MAX_PAUSE_NANOS) : PAUSE_NANOS;
@@ -105,21 +141,24 @@ public final class CopySpreader {
         });
   }
 
-  private void follow(Report.CopyPlan.Order order) {
+  private void follow(Report.CopyPlan.Order order, Runnable done) {
     order.targets().forEach(calls.addresses()::learn);
     order.heirs().forEach(calls.addresses()::learn);
-    LocalCopy kept = copies.named(order.board());
+    LocalCopy kept = copies.find(order.board());
     if (kept == null) {
-      proceed();
+      done.run();
+    } else if (kept.copy.isInPlace()) {
+      // Its board may yet have to go on from it, so it is never given up.
+      send(kept, order.targets(), order.missing(), done);
     } else if (order.isDeleted()) {
       copies.release(kept, SetAsideCopy.Cause.DELETED, 0);
-      proceed();
+      done.run();
     } else {
       send(
           kept,
           order.targets(),
           order.missing(),
-          () -> leave(kept, order.heirs(), new ArrayList<>()));
+          () -> leave(kept, order.heirs(), new ArrayList<>(), done));
     }
   }
 
@@ -132,7 +171,9 @@ public final class CopySpreader {
     List<Report.Site> others = targets.subList(1, targets.size());
     Consumer<CopySender.Outcome> done =
         outcome -> {
+          kept.isCovered = outcome == CopySender.Outcome.COVERED;
           boolean isFailed = outcome == CopySender.Outcome.FAILED;
+          window = isFailed ? Math.max(1, window / 2) : Math.min(MAX_LOAD, window + 1);
           hasTransferFailed |= isFailed || outcome == CopySender.Outcome.UNREADABLE;
           if (isFailed || outcome == CopySender.Outcome.TAKEN) {
             send(kept, others, isFailed ? missing : missing - 1, then);
@@ -147,21 +188,23 @@ public final class CopySpreader {
             summary,
             setAside.open(kept.copy),
             transfer,
+            kept.copy.isInPlace() ? clock.wallMillis() : kept.copy.wallMillis(),
             targets.get(0).server(),
-            () -> kept.equals(copies.named(kept.name)),
+            () -> kept.equals(copies.find(kept.name)),
             calls,
             done)
         .start();
   }
 
-  private void leave(LocalCopy kept, List<Report.Site> heirs, List<Report.CopyHeld> proofs) {
+  private void leave(
+      LocalCopy kept, List<Report.Site> heirs, List<Report.CopyHeld> proofs, Runnable done) {
     if (heirs.isEmpty()) {
       if (mayGiveUp(kept, proofs)) {
         copies.release(kept, SetAsideCopy.Cause.REPLACED, 0);
       } else if (!proofs.isEmpty() && !kept.atLeast().equals(kept.atMost())) {
         copies.reexamine(kept);
       }
-      proceed();
+      done.run();
       return;
     }
     calls.ask(
@@ -173,7 +216,7 @@ public final class CopySpreader {
           if (answer instanceof Report.CopyHeld held) {
             proofs.add(held);
           }
-          leave(kept, heirs.subList(1, heirs.size()), proofs);
+          leave(kept, heirs.subList(1, heirs.size()), proofs, done);
         });
   }
 

@@ -1,11 +1,14 @@
 package tessera.kept;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tessera.api.EditId;
 import tessera.api.Event;
 import tessera.app.StateHash;
+import tessera.base.Encoder;
 import tessera.board.machine.SeqJumps;
 
 /**
@@ -34,15 +37,30 @@ record CopySummary(
     boolean isReadWhole,
     List<Mark> lastEdits) {
 
-  /** An edit and its result. The id is unknown if a checkpoint has replaced the edit. */
-  record Mark(long seq, StateHash hash, @Nullable EditId id) {
+  /**
+   * An edit and its result. A writer can make the hashes of two states collide, so the edit's own
+   * bytes must match too.
+   *
+   * @param digest the SHA-256 of its name and operations, or null if a checkpoint has replaced it
+   */
+  record Mark(long seq, StateHash hash, @Nullable String digest) {
     static Mark of(Event.Edit edit) {
-      return new Mark(edit.seq(), edit.hash(), edit.id());
+      var name = new Encoder();
+      edit.id().write(name);
+      try {
+        MessageDigest sha = MessageDigest.getInstance("SHA-256");
+        sha.update(name.toBytes());
+        return new Mark(
+            edit.seq(), edit.hash(), HexFormat.of().formatHex(sha.digest(edit.opsJson())));
+      } catch (NoSuchAlgorithmException e) {
+        throw new AssertionError("every Java platform has SHA-256", e);
+      }
     }
 
-    /** A survivor's last edits get new numbers, so the {@code seq} counts only without an id. */
+    /** A survivor's last edits get new numbers, so the {@code seq} counts only without a digest. */
     boolean matches(Event.Edit edit) {
-      return hash.equals(edit.hash()) && (id == null ? seq == edit.seq() : id.equals(of(edit).id));
+      return hash.equals(edit.hash())
+          && (digest == null ? seq == edit.seq() : digest.equals(of(edit).digest));
     }
   }
 

@@ -46,7 +46,13 @@ public record FrozenLogs(ServerId self, BoardTable boards, Log log) {
 
   boolean isSuperseded(GroupId id) {
     Board replica = boards.get(id);
-    return replica != null && replica.group().isFrozen();
+    return replica != null && replica.group().isSuperseded();
+  }
+
+  /** Returns the name that this group's log has as a frozen replica, or "" without a replica. */
+  String nameOf(GroupId id) {
+    Board replica = boards.get(id);
+    return replica == null ? "" : nameOf(replica);
   }
 
   /** A name stands for one content: it changes if the replica goes on, and freezes again. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Report;
@@ -17,7 +18,8 @@ import tessera.runtime.Clock;
  * edits. A survivor that was still copying its history has the state without them.
  *
  * <p>The board may lack the oldest edits if they are also older than its retention. The rest is
- * read through, because a history can have holes. A later try goes on where the last has stopped.
+ * compared edit by edit, because a history can have holes, and equal hashes prove nothing. A later
+ * try goes on where the last has stopped.
  */
 final class HistoryCoverage {
   /** Sends a request to the board or to the copy. */
@@ -37,9 +39,15 @@ final class HistoryCoverage {
     this.copy = copy;
     this.own = own;
     this.clock = clock;
-    this.coveredOrdinal = copy.jumps().ordinalOf(historyAfter);
+    CopySummary.Mark first = copy.lastEdits().isEmpty() ? null : copy.lastEdits().get(0);
+    // Of an edit in a checkpoint, only the copy's history has the bytes. Without them it is
+    // unproven.
+    boolean isCompared = first == null || first.digest() != null;
     this.lastOrdinal =
-        copy.lastEdits().isEmpty() ? 0 : copy.jumps().ordinalOf(copy.lastEdits().get(0).seq()) - 1;
+        first == null ? 0 : copy.jumps().ordinalOf(first.seq()) - (isCompared ? 1 : 0);
+    this.coveredOrdinal =
+        Math.min(
+            copy.jumps().ordinalOf(historyAfter), isCompared ? Long.MAX_VALUE : lastOrdinal - 1);
   }
 
   /** Runs exactly one of the two callbacks. */
@@ -85,11 +93,23 @@ final class HistoryCoverage {
     }
     board.ask(
         pageFrom(coveredOrdinal + 1, lastOrdinal - coveredOrdinal),
+        answer -> compare(eventsIn(answer), () -> readOn(board, covered, unproven), unproven));
+  }
+
+  private void compare(List<Event.Edit> ofBoard, Runnable then, Runnable unproven) {
+    if (ofBoard.isEmpty()) {
+      unproven.run();
+      return;
+    }
+    own.ask(
+        pageFrom(coveredOrdinal + 1, ofBoard.size()),
         answer -> {
-          int found = eventsIn(answer).size();
-          coveredOrdinal += found;
-          if (found > 0) {
-            readOn(board, covered, unproven);
+          List<Event.Edit> ofCopy = eventsIn(answer);
+          if (!ofCopy.isEmpty()
+              && IntStream.range(0, ofCopy.size())
+                  .allMatch(i -> CopySummary.Mark.of(ofCopy.get(i)).matches(ofBoard.get(i)))) {
+            coveredOrdinal += ofCopy.size();
+            then.run();
           } else {
             unproven.run();
           }

@@ -46,9 +46,9 @@ import tessera.runtime.Clock;
  * then read through once, which tells its {@code seq} and lets a {@link RedundancyCheck} begin.
  * Only a release is stored, so a restart repeats both for the copies that are left.
  *
- * <p>A frozen replica counts as one too, under another name, and is read from its own log. Its
- * state in memory would not do: that lacks the entries which it has logged but not delivered, and a
- * restarted replica may not show it at all.
+ * <p>A frozen replica counts as one too, and is read from its own log. Its state in memory would
+ * not do: that lacks the entries which it has logged but not delivered, and a restarted replica may
+ * not show it at all.
  */
 public final class KeptCopies {
   private static final Logger LOG = LoggerFactory.getLogger(KeptCopies.class);
@@ -57,6 +57,8 @@ public final class KeptCopies {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
   private static final long REEXAMINATION_NANOS = MINUTES.toNanos(1);
+  private static final long FIRST_RETRY_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_RETRY_NANOS = MINUTES.toNanos(10);
 
   private final ServerId self;
   private final SetAsideCopies setAside;
@@ -110,6 +112,7 @@ public final class KeptCopies {
     this.reader =
         new CopyReader(setAside, apps, roomBytes, copyRoom, this::onReadThrough, clock, metrics);
     this.examinationTimer = clock.timer(this::examineFirst);
+    setAside.useLabels(this::labelOf);
     setAside.followLost(this::onSetAside);
     frozen.follow(this::onChanged);
   }
@@ -131,7 +134,12 @@ public final class KeptCopies {
 
   private Report.Copies listNow() {
     updateFrozen("");
-    return new Report.Copies(byName.values().stream().map(kept -> kept.describe(self)).toList());
+    return new Report.Copies(byName.values().stream().map(this::describe).toList());
+  }
+
+  private Report.KeptCopy describe(LocalCopy kept) {
+    return kept.describe(self)
+        .withNote(frozen.log().format() >= Formats.COPY_NOTES ? kept.note(reader.isStuck()) : null);
   }
 
   /**
@@ -142,20 +150,22 @@ public final class KeptCopies {
     return Stream.concat(
             byName.values().stream()
                 .filter(kept -> !kept.copy.isInPlace() || frozen.isSuperseded(kept.copy.group()))
-                .map(kept -> kept.describe(self)),
+                .map(this::describe),
             released.keySet().stream()
                 .filter(this::hasDeleted)
                 .map(name -> Report.KeptCopy.deleted(name, self)))
         .toList();
   }
 
-  /** Names the copies that are set aside. A frozen replica may yet change, or go on. */
-  List<String> namesSetAside() {
-    return byName.values().stream().filter(it -> !it.copy.isInPlace()).map(it -> it.name).toList();
-  }
-
-  @Nullable LocalCopy named(String name) {
-    return byName.get(name);
+  /** Names the copies that should be on several servers. */
+  List<String> namesToSpread() {
+    updateFrozen("");
+    boolean spreadsFrozen = frozen.log().format() >= Formats.DUPLICATED_FROZEN;
+    return byName.values().stream()
+        .filter(
+            it -> !it.copy.isInPlace() || (spreadsFrozen && frozen.isSuperseded(it.copy.group())))
+        .map(it -> it.name)
+        .toList();
   }
 
   /** Returns an empty history for a copy that is about to arrive. */
@@ -172,12 +182,12 @@ public final class KeptCopies {
 
   /** Whether this lane has the copy, or has a reason of its own not to want it. */
   boolean knows(String name) {
-    return byName.containsKey(name) || released.containsKey(name);
+    return has(name) || released.containsKey(name);
   }
 
   /** Answers a {@link Command.CheckCopy}, once what it says is on the disk. */
   void check(String name, boolean isStaying, Consumer<Answer> answer) {
-    LocalCopy kept = byName.get(name);
+    LocalCopy kept = find(name);
     Answer held =
         kept != null && isStaying
             ? kept.atLeast()
@@ -189,7 +199,7 @@ public final class KeptCopies {
 
   /** Reads a copy through again, and compares it with its board, unless that was done just now. */
   void reexamine(LocalCopy kept) {
-    if (clock.nanos() - kept.examinedNanos > REEXAMINATION_NANOS) {
+    if (!kept.isUnexamined && clock.nanos() - kept.examinedNanos > REEXAMINATION_NANOS) {
       examine(kept);
     }
   }
@@ -207,7 +217,7 @@ public final class KeptCopies {
     return find(name) != null;
   }
 
-  private @Nullable LocalCopy find(String name) {
+  @Nullable LocalCopy find(String name) {
     LocalCopy known = byName.get(name);
     if (known == null ? KeptCopyName.mayBeOn(name, self) : known.copy.isInPlace()) {
       updateFrozen(KeptCopyName.originalIn(name));
@@ -302,13 +312,31 @@ public final class KeptCopies {
   private void submit(LocalCopy kept, Request request, Consumer<Answer> answer) {
     LongUnaryOperator renumbering =
         kept.summary == null ? LongUnaryOperator.identity() : kept.summary.renumbering();
-    reader.submit(new CopyReader.Job(kept.name, kept.copy, renumbering, request, answer));
+    // The log of a replica that was set aside meanwhile may already be its successor's.
+    Consumer<Answer> unlessMoved =
+        given ->
+            answer.accept(
+                kept.copy.isInPlace() && !kept.equals(find(kept.name))
+                    ? RoutingRefusals.catchingUp(kept.name + " has just been set aside")
+                    : given);
+    reader.submit(new CopyReader.Job(kept.name, kept.copy, renumbering, request, unlessMoved));
+  }
+
+  /** A frozen replica keeps its name when it is set aside, since its duplicates have that name. */
+  private String labelOf(GroupId group) {
+    LocalCopy listed = byName.get(frozen.nameOf(group));
+    return listed != null
+            && listed.copy.isInPlace()
+            && frozen.log().format() >= Formats.DUPLICATED_FROZEN
+        ? listed.name
+        : "";
   }
 
   private void onSetAside(SetAsideCopy copy) {
     String identity = copy.number() + "/" + copy.group().number() + "/" + copy.wallMillis();
     // Sectors that recover can bring back a copy of which this lane has since got a duplicate.
-    boolean isNamed = !copy.label().isEmpty() && !byName.containsKey(copy.label());
+    LocalCopy namesake = byName.get(copy.label());
+    boolean isNamed = !copy.label().isEmpty() && (namesake == null || namesake.copy.isInPlace());
     add(isNamed ? copy.label() : KeptCopyName.of(self, identity, copy.name()), copy);
     onChanged();
   }
@@ -342,10 +370,32 @@ public final class KeptCopies {
     if (isOfDirectory(kept.copy)) {
       setAside.release(kept.copy, SetAsideCopy.Cause.REDUNDANT, 0);
     }
-    if (byName.containsKey(kept.name) && kept.isUnexamined) {
-      submit(kept, new Request.Barrier(kept.name), unused -> onExamined());
+    if (kept.equals(byName.get(kept.name)) && kept.isUnexamined) {
+      submit(
+          kept,
+          new Request.Barrier(kept.name),
+          unused -> {
+            retryIfUnread(kept);
+            onExamined();
+          });
     } else {
       onExamined();
+    }
+  }
+
+  /** A full disk may have moved its frames, or the server may have lacked the memory. */
+  private void retryIfUnread(LocalCopy kept) {
+    if (kept.isUnexamined) {
+      long pauseNanos =
+          Math.min(FIRST_RETRY_NANOS << Math.min(kept.failures++, 16), MAX_RETRY_NANOS);
+      deadlines.after(
+          pauseNanos,
+          () -> {
+            if (kept.isUnexamined && kept.equals(byName.get(kept.name))) {
+              examine(kept);
+            }
+          });
+      onChanged();
     }
   }
 
@@ -356,11 +406,14 @@ public final class KeptCopies {
     }
   }
 
-  private void onReadThrough(String name, CopySummary summary) {
-    LocalCopy kept = byName.get(name);
+  private void onReadThrough(CopyReader.Job job, CopySummary summary) {
+    String name = job.name();
+    LocalCopy kept = find(name);
     if (kept != null
+        && kept.copy.equals(job.copy())
         && (kept.isUnexamined || requireNonNull(kept.summary).logBytes() != summary.logBytes())) {
       kept.isUnexamined = false;
+      kept.failures = 0;
       kept.summary = summary.withoutEdits();
       onChanged();
       HistoryCoverage.Source own = (request, answer) -> serve(name, request, answer);

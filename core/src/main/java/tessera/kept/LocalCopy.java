@@ -8,6 +8,8 @@ import tessera.group.api.SetAsideCopy;
 
 /** A kept copy on this lane's disk. */
 final class LocalCopy {
+  private static final int FAILURES_OF_UNREADABLE = 3;
+
   final String name;
   final SetAsideCopy copy;
   final KeptHistory history;
@@ -19,6 +21,12 @@ final class LocalCopy {
   boolean isUnexamined = true;
 
   long examinedNanos;
+
+  /** Counts the replays in a row that have failed to read it through. */
+  int failures;
+
+  /** Whether a server that was offered it has found that its board has all of it. */
+  boolean isCovered;
 
   LocalCopy(String name, SetAsideCopy copy, KeptHistory history) {
     this.name = name;
@@ -54,6 +62,15 @@ final class LocalCopy {
     long logBytes = known.isReadWhole() && !copy.wasIntact() ? known.logBytes() : Long.MAX_VALUE;
     boolean isHistoryKnown = history.isChecked() && !history.mayHaveUnread();
     return new Report.CopyHeld(false, logBytes, isHistoryKnown ? historyAfter(known) : 0);
+  }
+
+  @Nullable String note(boolean isReaderStuck) {
+    if (summary == null) {
+      return isReaderStuck || failures >= FAILURES_OF_UNREADABLE
+          ? Report.KeptCopy.UNREADABLE
+          : null;
+    }
+    return isCovered && copy.isInPlace() ? Report.KeptCopy.REDUNDANT : null;
   }
 
   Report.KeptCopy describe(ServerId self) {

@@ -18,7 +18,7 @@ import tessera.routing.TimeoutQueue;
 
 /**
  * Tries to prove that a copy has nothing which its board lacks. The proof is that the board's
- * history has the copy's last edits, after the same {@code seq} and with the same hashes, and the
+ * history has the copy's last edits, after the same {@code seq} and with the same bytes, and the
  * earlier edits of the copy's history too. Without a proof the copy is kept.
  *
  * <p>Only a replica of a later era than the copy's may give that history. A replica of the copy's

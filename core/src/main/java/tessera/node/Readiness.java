@@ -18,6 +18,7 @@ import tessera.group.ServerIdentity;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.replica.ReplicaManager;
+import tessera.kept.CopyRefill;
 
 /**
  * Decides whether this server has caught up, which tells the operator that the next server or disk
@@ -35,6 +36,8 @@ import tessera.group.replica.ReplicaManager;
  * replicas which others rebuild for its {@link FormerLanes}. A replica that arrives later does not
  * take it out of its load balancer: the roster and the status wait for that copy instead.
  *
+ * <p>It waits as well for the kept copies that it may have lost ({@link CopyRefill}).
+ *
  * <p>A replica counts only once the disk has synced that it has caught up.
  *
  * <p>The sets are updated at each change, so that a probe or a scrape never visits every replica.
@@ -49,6 +52,7 @@ final class Readiness implements DirectoryMirror.Listener {
   private final HistoryCopier historyCopier;
   private final FormerLanes formerLanes;
   private final Supplier<AuditCopies> auditCopies;
+  private final Supplier<CopyRefill> keptCopies;
   private final Consumer<Runnable> afterSync;
   private final Set<GroupId> lagging = new HashSet<>();
 
@@ -58,6 +62,7 @@ final class Readiness implements DirectoryMirror.Listener {
   private long syncingArrivals;
   private long syncedArrivals;
   private boolean hasCopiedHistory;
+  private boolean hasKeptCopies;
   private int listedLanes = 1;
 
   Readiness(
@@ -70,6 +75,7 @@ final class Readiness implements DirectoryMirror.Listener {
       HistoryCopier historyCopier,
       FormerLanes formerLanes,
       Supplier<AuditCopies> auditCopies,
+      Supplier<CopyRefill> keptCopies,
       Consumer<Runnable> afterSync) {
     this.self = self;
     this.identity = identity;
@@ -80,6 +86,7 @@ final class Readiness implements DirectoryMirror.Listener {
     this.historyCopier = historyCopier;
     this.formerLanes = formerLanes;
     this.auditCopies = auditCopies;
+    this.keptCopies = keptCopies;
     this.afterSync = afterSync;
     if (self.lane() == 0 && identity.isDiskNew() && identity.cluster() != 0) {
       // An earlier run may have found that this server was replaced, which no longer shows.
@@ -92,7 +99,10 @@ final class Readiness implements DirectoryMirror.Listener {
   }
 
   boolean hasCaughtUp() {
-    return hasReplicas() && !identity.isDiskNew() && (hasCopiedHistory || hasHistory());
+    return hasReplicas()
+        && !identity.isDiskNew()
+        && hasKeptCopies
+        && (hasCopiedHistory || hasHistory());
   }
 
   private boolean hasReplicas() {
@@ -138,6 +148,9 @@ final class Readiness implements DirectoryMirror.Listener {
 
   @Override
   public void onAdvanced(Event event) {
+    if (!registration.hasJoined()) {
+      keptCopies.get().noteRecord();
+    }
     noteIfFilled();
   }
 
@@ -148,6 +161,10 @@ final class Readiness implements DirectoryMirror.Listener {
 
   private void noteIfFilled() {
     syncIfCaughtUp();
+    // A recovered directory lacks the record of the copies until their servers have reported.
+    if (registration.hasJoined() && !(identity.isDiskNew() && mirror.directory().isRecovering())) {
+      hasKeptCopies = keptCopies.get().isDone(this::noteIfFilled);
+    }
     if (!hasReplicas()) {
       return;
     }
@@ -156,6 +173,7 @@ final class Readiness implements DirectoryMirror.Listener {
       hasCopiedHistory = true;
       if (identity.isDiskNew()
           && !mirror.directory().isRecovering()
+          && hasKeptCopies
           && auditCopies.get().areRefilled(this::noteIfFilled)) {
         identity.onDiskFilled();
       }

@@ -68,7 +68,7 @@ final class ReportBuilder {
         self,
         Stream.concat(
                 positions.stream()
-                    .map(position -> server(position, directory, analysis, uncounted)),
+                    .map(position -> server(position, directory, analysis, uncounted, copies)),
                 removed.stream()
                     .filter(vitals -> !uncounted.containsKey(vitals.server()))
                     .flatMap(vitals -> unlessCleared(vitals, directory)))
@@ -194,12 +194,16 @@ final class ReportBuilder {
       FleetPosition position,
       Directory directory,
       SurveyAnalysis analysis,
-      Map<ServerId, Long> uncounted) {
+      Map<ServerId, Long> uncounted,
+      List<Report.KeptCopy> copies) {
     int replicas = replicasOn(position.id(), directory, uncounted);
     String state =
         switch (position.duty()) {
           case ACTIVE -> "active";
-          case DRAINED -> replicas > 0 ? "draining" : "drained";
+          case DRAINED ->
+              replicas > 0 || hasCopyToPassOn(position.id(), analysis, copies)
+                  ? "draining"
+                  : "drained";
           case REMOVED -> "removing";
         };
     return new Report.Server(
@@ -215,6 +219,17 @@ final class ReportBuilder {
             .map(it -> it.with(null, null, null))
             .orElse(null),
         position.server().build());
+  }
+
+  /** A silent server cannot give up a copy, so that counts only if no running server has it. */
+  private static boolean hasCopyToPassOn(
+      ServerId server, SurveyAnalysis analysis, List<Report.KeptCopy> copies) {
+    return copies.stream()
+        .map(copy -> ServerId.hostsOf(copy.holders()))
+        .filter(holders -> holders.contains(server))
+        .anyMatch(
+            holders ->
+                analysis.hasAnswered(server) || holders.stream().noneMatch(analysis::hasAnswered));
   }
 
   private static Stream<Report.Server> unlessCleared(Report.Vitals vitals, Directory directory) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import tessera.api.Report;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.control.survey.FleetSurvey;
@@ -25,6 +26,8 @@ import tessera.directory.FleetPosition;
  */
 final class StopCheck {
   private static final int MAX_BOARDS_SHOWN = 100;
+
+  private static final String UNRECORDED = "(a new kept copy)";
 
   private record Replica(ServerId lane, int group) {}
 
@@ -72,7 +75,9 @@ final class StopCheck {
       List<ServerId> stopping, Set<Member> claimed, Directory directory, Report.Findings findings) {
     var check = new StopCheck(stopping, claimed, directory, findings);
     List<BoardEntry> blocking = directory.boards().stream().filter(check::blocks).toList();
-    List<Report.StopCheck.Board> lastCopies = check.lastKeptCopies(directory);
+    List<Report.StopCheck.Board> lastCopies =
+        Stream.concat(check.lastKeptCopies(directory).stream(), check.unrecordedCopies(directory))
+            .toList();
     int count = blocking.size() + lastCopies.size();
     return new Report.StopCheck(
         count == 0,
@@ -82,18 +87,15 @@ final class StopCheck {
             .toList());
   }
 
-  /**
-   * Finds the set-aside kept copies of which the stopping servers have more than any that stays.
-   */
+  /** Finds the kept copies of which the stopping servers have more than any that stays. */
   private List<Report.StopCheck.Board> lastKeptCopies(Directory directory) {
     var last = new LinkedHashSet<Report.StopCheck.Board>();
     for (Report.KeptCopy copy : directory.keptCopies()) {
       List<Report.KeptCopy> held = directory.keptCopies(copy.board());
       if (stops(copy.server())
-          && copy.setAsideAt() != null
-          && copy.seq() != null
-          && held.stream()
-              .noneMatch(it -> it.covers(copy) && !stops(it.server()) && stays(it.server()))) {
+          && (copy.setAsideAt() != null || directory.format() >= Formats.DUPLICATED_FROZEN)
+          && !Report.KeptCopy.REDUNDANT.equals(copy.note())
+          && held.stream().noneMatch(it -> standsIn(it, copy))) {
         List<ServerId> holders = held.stream().map(Report.KeptCopy::server).toList();
         last.add(
             new Report.StopCheck.Board(
@@ -101,6 +103,26 @@ final class StopCheck {
       }
     }
     return List.copyOf(last);
+  }
+
+  /** A server that has restarted does not know how much of a copy it has until it has read it. */
+  private boolean standsIn(Report.KeptCopy other, Report.KeptCopy copy) {
+    return other.covers(copy.seq() == null ? other : copy)
+        && !stops(other.server())
+        && stays(other.server());
+  }
+
+  /** The directory hears of a new copy a little later. */
+  private Stream<Report.StopCheck.Board> unrecordedCopies(Directory directory) {
+    return stopping.stream()
+        .sorted()
+        .filter(
+            server -> directory.format() >= Formats.DUPLICATED_FROZEN && current.contains(server))
+        .filter(
+            server ->
+                requireNonNull(vitals.get(server)).lostCopies()
+                    > directory.keptCopiesRecordedOn(server))
+        .map(server -> new Report.StopCheck.Board(UNRECORDED, List.of(server), List.of()));
   }
 
   /**

@@ -40,6 +40,12 @@ public final class Formats {
   /** A kept copy is duplicated on other servers, and stores its name. */
   public static final int DUPLICATED_COPIES = 12;
 
+  /** A frozen replica is duplicated like a kept copy, and keeps its name when it is set aside. */
+  public static final int DUPLICATED_FROZEN = 13;
+
+  /** The record of kept copies has their notes, and a long one is replaced range by range. */
+  public static final int COPY_NOTES = 13;
+
   /** The directory knows the servers' heaps, and moves boards off one that is full. */
   public static final int HEAP_PLACEMENT = 12;
 

@@ -2,6 +2,7 @@ package tessera.server.cli;
 
 import java.util.List;
 import java.util.stream.Stream;
+import tessera.api.Report;
 import tools.jackson.databind.JsonNode;
 
 /** Tells an operator of kept copies and frozen replicas, which may hold edits that boards lack. */
@@ -11,6 +12,7 @@ final class CopyReport {
   static void print(JsonNode status) {
     List<JsonNode> copies = status.path("keptCopies").valueStream().toList();
     printKept(copies);
+    printUnreachable(copies, status);
     for (JsonNode server : status.path("servers")) {
       String name = server.path("name").asString();
       long unlisted = keptBy(server) - countOn(name, status.path("keptCopies"));
@@ -24,8 +26,7 @@ final class CopyReport {
       System.out.println();
       table.print();
       System.out.println(
-          "These replicas were superseded by an accepted loss. Each is listed as a kept copy, which"
-              + " gets another name once the replica is set aside.");
+          "These replicas were superseded by an accepted loss. Each is listed as a kept copy.");
     }
   }
 
@@ -40,6 +41,26 @@ final class CopyReport {
     System.out.println(
         "These read-only copies may have confirmed edits that their boards lack. Read each like a"
             + " board, redo what is missing, and then run `tessera board delete` on it.");
+  }
+
+  /** No new disk waits for these, so only this says that they are short of servers. */
+  private static void printUnreachable(List<JsonNode> copies, JsonNode status) {
+    List<String> up =
+        status
+            .path("servers")
+            .valueStream()
+            .filter(it -> it.path("health").asString("").equals("up"))
+            .map(it -> it.path("name").asString())
+            .toList();
+    for (JsonNode copy : copies) {
+      String name = copy.path("board").asString();
+      if (holdersOf(copy).stream().noneMatch(up::contains)) {
+        System.out.printf("%s is only on servers that do not answer: keep their disks.%n", name);
+      } else if (copy.path("note").asString("").equals(Report.KeptCopy.UNREADABLE)) {
+        System.out.printf(
+            "%s cannot be read, and is not duplicated: see its server's log.%n", name);
+      }
+    }
   }
 
   static long keptBy(JsonNode server) {

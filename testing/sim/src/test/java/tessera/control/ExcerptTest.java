@@ -47,6 +47,7 @@ class ExcerptTest extends FleetScenario {
   @Test
   void aBoardMadeThroughOneIsFoundAtOnceThroughAnotherWhichAsksOnlyOnce() {
     beginWithSixKeepers(1);
+    long referralsOfItsStart = fleet.server(H).metric("referrals_total");
     assertThat(ask(READ_NORTH, H))
         .isEqualTo(
             new Answer.Invalid(Answer.Invalid.Reason.NO_SUCH_BOARD, "there is no board north"));
@@ -58,7 +59,7 @@ class ExcerptTest extends FleetScenario {
 
     assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Found.class);
     assertThat(ask(READ_NORTH, H)).isInstanceOf(Answer.Found.class);
-    assertThat(fleet.server(H).metric("referrals_total")).isEqualTo(2);
+    assertThat(fleet.server(H).metric("referrals_total")).isEqualTo(referralsOfItsStart + 2);
   }
 
   @Test

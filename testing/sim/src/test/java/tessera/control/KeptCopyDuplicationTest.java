@@ -2,6 +2,7 @@ package tessera.control;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
@@ -198,13 +199,9 @@ final class KeptCopyDuplicationTest extends TwoDirectoriesScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "a frozen replica has no duplicates", withExceptions = Violation.class)
   void aReplicaThatStaysFrozenOutlivesItsDisk() {
     loseEdits(FleetLayout.of(9));
-    List<ServerId> successors =
-        requireNonNull(fleet.server(A).directory().board("north")).roster().servers();
-    successors.forEach(server -> fleet.network().cut(D, server));
-    fleet.restart(D);
+    returnFrozen();
     fleet.runFor(AGES);
     assertThat(status(D).frozen()).hasSize(1);
 
@@ -245,6 +242,146 @@ final class KeptCopyDuplicationTest extends TwoDirectoriesScenario {
     Answer list = ask(new BackupRequest.ListBoards(""), A);
 
     Violation.require(list instanceof Answer.Listing, "sound boards are backed up", "%s", list);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 64", "3, 64", "2, 3"})
+  void aCopyOutlivesTheDisksOfReadyServersInTurn(int lanes, int keepers) {
+    var settings = new FleetSettings(REPLACE_AFTER.toNanos(), CALM.toNanos(), keepers);
+    returnWithCopy(FleetLayout.of(9).with(settings).withLanes(lanes));
+    fleet.runFor(AGES);
+
+    for (ServerId holder : holders()) {
+      replaceDiskOf(holder);
+      fleet.runUntil(fleet.server(holder)::isReady);
+      assertThat(copiesOnDisks()).isGreaterThanOrEqualTo(3);
+    }
+
+    assertWhole(A);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aServerOnADiskFromBeforeTheCopyIsReadyOnceThatHasItsHolders(int lanes) {
+    loseEdits(FleetLayout.of(9).withLanes(lanes));
+    var images = running().stream().collect(toMap(id -> id, id -> fleet.server(id).image()));
+    awaitCopy();
+    fleet.runFor(AGES);
+    ServerId holder = holders().stream().filter(images::containsKey).findFirst().orElseThrow();
+
+    fleet.server(holder).restoreDisk(images.get(holder));
+    fleet.server(holder).start();
+    fleet.runUntil(fleet.server(holder)::isReady);
+
+    assertThat(copiesOnDisks()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void aNewDiskIsNotReadyWhileNoServerHasRoomForTheCopy() {
+    returnWithOnlyCopy();
+
+    replaceDiskOf(A);
+    leaveNoRoomBeside(D, true);
+    fleet.runFor(AGES);
+    assertThat(fleet.server(A).isReady()).isFalse();
+
+    leaveNoRoomBeside(D, false);
+    fleet.runUntil(fleet.server(A)::isReady);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyWhoseServerIsDeadIsListedAndKeepsNoNewDiskWaiting(boolean isDrained) {
+    returnWithOnlyCopy();
+    if (isDrained) {
+      order(new Command.Drain(D), A);
+      fleet.runFor(AGES);
+    }
+    fleet.crash(D);
+    leaveNoRoomBeside(D, false);
+
+    replaceDiskOf(A);
+    fleet.runUntil(fleet.server(A)::isReady);
+
+    assertThat(holders()).containsExactly(D);
+    assertThat(status(A).servers()).noneMatch(it -> it.state().equals("drained"));
+  }
+
+  @Test
+  void aCopyThatCannotBeReadKeepsNoNewDiskWaitingAndSpreadsOnceItCanBe() {
+    loseEdits(FleetLayout.of(9));
+    fleet.restart(D);
+    fleet.runUntil(() -> copiesOnDisks() > 0);
+    fleet.server(D).disk().failReads(true);
+    fleet.runFor(AGES);
+    name = status(A).keptCopies().get(0).board();
+
+    replaceDiskOf(A);
+    fleet.runUntil(fleet.server(A)::isReady);
+    assertThat(status(A).keptCopies())
+        .singleElement()
+        .matches(it -> "unreadable".equals(it.note()));
+    assertThat(checkStopOf(D).okToStop()).isFalse();
+
+    fleet.server(D).disk().failReads(false);
+    fleet.runFor(AGES.multipliedBy(4));
+    assertThat(holders()).hasSize(3);
+    assertWhole(A);
+  }
+
+  @Test
+  void theOnlyHolderIsSparedAtNoMomentAfterItsReturnOrItsRestart() {
+    loseEdits(FleetLayout.of(9));
+    leaveNoRoomBeside(D, true);
+
+    for (int start = 0; start < 2; start++) {
+      fleet.restart(D);
+      fleet.runUntil(() -> copiesOnDisks() > 0);
+      for (int i = 0; i < 100; i++) {
+        assertThat(checkStopOf(D).okToStop()).isFalse();
+        fleet.runFor(Duration.ofMillis(30));
+      }
+    }
+  }
+
+  @Test
+  void aFrozenReplicaIsNotSparedUntilItIsDuplicatedAndKeepsItsNameWhenSetAside() {
+    loseEdits(FleetLayout.of(9));
+    leaveNoRoomBeside(D, true);
+    returnFrozen();
+    fleet.runFor(AGES);
+    name = status(D).keptCopies().get(0).board();
+    assertThat(((Report.StopCheck) ask(new Command.CheckStop(List.of(D)), D)).boards())
+        .extracting(Report.StopCheck.Board::board)
+        .contains(name);
+
+    leaveNoRoomBeside(D, false);
+    fleet.runFor(AGES);
+    assertThat(status(D).frozen()).hasSize(1);
+    assertThat(status(D).keptCopies().get(0).holders()).hasSizeGreaterThan(1);
+    assertTurnedDown(new Command.Delete(name), D, Answer.Invalid.Reason.NOT_POSSIBLE, "frozen");
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    assertThat(status(D).frozen()).isEmpty();
+    assertThat(holders()).contains(D).hasSizeGreaterThanOrEqualTo(3);
+    holders().forEach(this::assertWhole);
+    order(new Command.Delete(name), A);
+    assertDeletedEverywhere();
+  }
+
+  private void returnFrozen() {
+    List<ServerId> successors =
+        requireNonNull(fleet.server(A).directory().board("north")).roster().servers();
+    successors.forEach(server -> fleet.network().cut(D, server));
+    fleet.restart(D);
+  }
+
+  private void returnWithOnlyCopy() {
+    loseEdits(FleetLayout.of(9));
+    leaveNoRoomBeside(D, true);
+    awaitCopy();
+    fleet.runFor(AGES);
   }
 
   private void returnWithCopy() {

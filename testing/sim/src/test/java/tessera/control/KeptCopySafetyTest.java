@@ -7,6 +7,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -236,7 +237,13 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
                 instanceof Answer.Invalid);
     fleet.restart(D);
     fleet.runFor(AGES.multipliedBy(2));
+    assertThat(status(A).keptCopies()).allMatch(copy -> copy.holders().size() >= 3);
 
+    fleet.restart(D);
+    for (int millis = 0; millis < 3_000; millis++) {
+      fleet.runFor(Duration.ofMillis(1));
+      assertThat(fleet.server(A).directory().keptCopiesRecordedOn(D)).isEqualTo(names.size());
+    }
     fleet.crash(D);
     fleet.runFor(NOTICED);
 

@@ -32,6 +32,7 @@ import tessera.base.ServerId;
 import tessera.control.fleet.FleetSettings;
 import tessera.group.api.SetAsideCopy;
 import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.OfflineLog;
 import tessera.sim.world.SimulatedDisk;
@@ -184,6 +185,32 @@ class KeptCopyTest extends TwoSidesScenario {
     assertThat(status(A).keptCopies()).isEmpty();
     assertThat(fleet.server(D).metric("set_aside_lost_copies")).isZero();
     assertExpiresAfterAWeek(SetAsideCopy.Cause.REDUNDANT);
+  }
+
+  /** Both edits leave the state as it was, which stands for two states whose hashes collide. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyIsReleasedOnlyIfItsBoardHasTheVeryBytesOfItsEdits(boolean areSame) {
+    makeBoard();
+    fleet.network().partition(List.of(F));
+    fleet.runFor(NOTICED);
+    bookAndCancel("lost", D);
+    fleet.crash(D, E);
+    fleet.network().heal();
+    acceptLossOfTwo();
+    bookAndCancel(areSame ? "lost" : "other", F);
+
+    returnAndAwaitCopy(D);
+    fleet.runFor(AGES);
+
+    assertThat(status(A).keptCopies()).hasSize(areSame ? 0 : 1);
+  }
+
+  private void bookAndCancel(String call, ServerId via) {
+    String ops = "[" + Ops.book(call, "B1", 0, 5) + "," + Ops.cancel(call) + "]";
+    var parts = List.of(new Request.Part("north", ops.getBytes(UTF_8)));
+    var edit = new Request.Edit("s", "twin", 1, fleet.server(via).wallMillis(), 0, parts);
+    assertThat(ask(edit, via)).isInstanceOf(Answer.Confirmed.class);
   }
 
   /** After its restart, F has logged the last edit but not applied it, and so renumbers it. */

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.Build;
 import tessera.base.Encoder;
 import tessera.base.Metrics;
@@ -403,22 +402,35 @@ final class SetAsideCopiesTest {
 
   @Test
   void theLastCopyOfOneSyncOutlivesTheSectorOfItsDescription() {
-    rig = rig.inNewestFormat();
+    setAsideInACrowd();
     assertTheLastCopyOutlivesASector();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "before format 12, both descriptions of a later copy are in one sector",
-      withExceptions = Violation.class)
-  void theLastCopyOfOneSyncOutlivesASectorInFormat11() {
+  void soDoesOneOfFormat11OnceTheUpgradeIsFinalized() {
+    IntStream.rangeClosed(1, 3).forEach(this::writeReplica);
+    IntStream.rangeClosed(1, 3).forEach(this::setAside);
+    rig.runFor(SECONDS.toNanos(1));
+    restart();
+    rig.runFor(SECONDS.toNanos(5));
+
+    rig = rig.inNewestFormat();
+
+    assertTheLastCopyOutlivesASector();
+  }
+
+  @Test
+  void soDoesOneWhoseServerStoppedJustAfterSettingItAside() {
+    setAsideInACrowd();
+    rig.sync();
+
+    restart();
+
     assertTheLastCopyOutlivesASector();
   }
 
   private void assertTheLastCopyOutlivesASector() {
-    IntStream.rangeClosed(1, 3).forEach(this::writeReplica);
-    IntStream.rangeClosed(1, 3).forEach(this::setAside);
-    rig.runFor(SECONDS.toNanos(1));
+    rig.runFor(SECONDS.toNanos(2));
     writeHistory();
     restart();
     assertThat(SetAsideCopy.allIn(rig.log)).hasSize(3).allSatisfy(this::assertWhole);

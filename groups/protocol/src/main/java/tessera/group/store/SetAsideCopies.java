@@ -14,11 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.Metrics;
 import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
@@ -80,6 +82,7 @@ public final class SetAsideCopies {
 
   private Consumer<SetAsideCopy> lostListener = unused -> {};
   private Consumer<SetAsideCopy> dropListener = unused -> {};
+  private Function<GroupId, String> labels = unused -> "";
   private long bytes;
   private long lostBytes;
   private long hour;
@@ -119,11 +122,24 @@ public final class SetAsideCopies {
         .sorted(Comparator.comparingLong(SetAsideCopy::wallMillis))
         .forEach(copy -> fromBeforeStart.put(copy.group(), copy));
     parts.keepOnlyThoseOf(copies);
+    // An earlier run may have stopped before it had described these again.
+    copies.stream()
+        .filter(
+            copy -> copy.parts() == 0 && !SetAsideCopy.ledgerOf(copy.number(), log).wasDamaged())
+        .forEach(copy -> exposed.set(copy.number()));
+    if (!exposed.isEmpty()) {
+      repeatTimer.setAfter(REPEAT_RETRY_NANOS);
+    }
   }
 
   /** Counts the copies that were declared lost. */
   public int lostCopies() {
     return lost.size();
+  }
+
+  /** Sets what gives the label of a replica that is about to be set aside as declared lost. */
+  public void useLabels(Function<GroupId, String> other) {
+    labels = other;
   }
 
   /** Passes on each copy that was declared lost: the present ones now, and later ones when made. */
@@ -246,7 +262,7 @@ public final class SetAsideCopies {
             0,
             isIntact,
             0,
-            "");
+            cause == SetAsideCopy.Cause.DECLARED_LOST ? labels.apply(group) : "");
     takeOver(replica, copy);
     track(copy);
     added.increment();
@@ -286,7 +302,9 @@ public final class SetAsideCopies {
   private void repeatDescriptions() {
     for (int i = 0; i < REPEATS_PER_STEP && !exposed.isEmpty(); i++) {
       int number = exposed.nextSetBit(0);
-      if (!log.hasRoom() || !SetAsideCopy.ledgerOf(number, log).repeatBase()) {
+      if (log.format() < Formats.MOVED_FRAMES
+          || !log.hasRoom()
+          || !SetAsideCopy.ledgerOf(number, log).repeatBase()) {
         repeatTimer.setAfter(REPEAT_RETRY_NANOS);
         return;
       }
