@@ -39,6 +39,18 @@
   </dependencies>
 
   <build>
+    <testResources>
+      <testResource>
+        <directory>src/test/resources</directory>
+      </testResource>
+      <!-- TutorialTest checks the traces on this page. -->
+      <testResource>
+        <directory>../../docs</directory>
+        <includes>
+          <include>virtual-synchrony.md</include>
+        </includes>
+      </testResource>
+    </testResources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
