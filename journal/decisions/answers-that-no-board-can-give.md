@@ -7,11 +7,6 @@
 One planner chose B1 before that name went to another berth, and a second chose it afterwards. Without `ifBerths`, their requests have the same bytes and meet the same state. The API demands that the second is confirmed, so the first is too.
 `at` does not help, since it says when an edit was sent and not when its plan was read. Ids for berths would help only the clients that send them, as [the guard](guarding-names.md) does already.
 
-## A late copy without `at`, after a loss
-
-The survivor has no trace of the rejection, so the copy is a new edit in all that it can see. It could only refuse every edit without `at` for five minutes after the loss, although `accept-loss` promises a board that takes edits.
-[A rejected edit in the survivor's own log](outcomes-that-a-loss-takes.md#a-rejected-edit-in-the-survivors-log) is a case of the same kind. To answer its resend with `unknown` would hide the edit, which would still be applied.
-
 ## A name that is used again on other boards
 
 To refuse the second edit, its board would have to ask someone outside its own group before every edit. It would then stop whenever that party is cut off, although it has its majority. The answer that it gives is true of the second edit.

@@ -63,6 +63,16 @@ promise is about arrival: a copy is recognised if a server passes it on within e
 outcome, which leaves a lawful resend three to spare. Monotonic clocks must not run much too fast. An edit
 with `at` depends on neither.
 
+**Narrowing it.** A script showed a cancelled ship coming back through a copy that was twelve minutes late. The board still had the tombstone of that client, and only the comparison of `at` let the copy pass. From format 13 on, an edit without `at` is flagged, and has expired if its `n` is not above a forgotten one of its client. That also turns away a first attempt whose `n` is out of order by ten minutes, which is the price.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse all edits without `at`. | The API allows them. It is a setting of each board instead. It is off by default for that reason, and is worth turning on wherever a queue may deliver edits again. |
+| Check only at the replica that takes the edit. | It needs no format for the log. But a replica that lags could order a copy after another had called it expired. |
+| Search the tombstones for each such edit. | That took about 70 µs with 65,536 names. An index in memory, made for the first such edit, now clears a new edit in one look-up. Edits with `at` never use it. |
+
+The setting is stored as a tombstone that no client has, so snapshots, backups and salvage carry it without a field of their own.
+
 **Whose clock raises the floor.** The floor never fell, so one server a year ahead would have expired a
 board for a year. Each message carries the lower of its sender's clock and the time that a majority
 of the roster has reached, less five minutes. With fewer than a majority known it raises nothing. A

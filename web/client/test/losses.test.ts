@@ -46,3 +46,17 @@ test("an edit that has waited out a loss is applied under its name", async () =>
   expect(edit.state.status).toBe("confirmed");
   expect(cluster.board("log").events.map(({ n }) => n)).toEqual([1]);
 });
+
+test("an edit names the era that its board last told", async () => {
+  const { world, cluster, client, edit } = await beginWith(["lost"]);
+  cluster.tamper = (it) => (it.beforeLoss ? { ...it, era: "0.7-a" } : it);
+
+  cluster.acceptLoss("ines", []);
+  cluster.fate = () => "served";
+  await world.until(() => edit.state.status !== "pending");
+  client.edit(APPEND);
+  await world.run(100);
+
+  const eras = cluster.requests("edit").map((it) => it.sentIn);
+  expect([eras[0], ...eras.slice(-2)]).toEqual(["0", "0.7-a", "0.7-a"]);
+});

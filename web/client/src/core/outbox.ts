@@ -22,6 +22,7 @@ import { isMisdirected, misdirected, orphaned, oversized } from "./unsendable.ts
 import { Versions } from "./versions.ts";
 
 const MAX_UNANSWERED = 10_000;
+const FIRST_ERA = "0";
 
 export interface OutboxOwner {
   /** May add the conflicting objects to a rejection. */
@@ -79,6 +80,8 @@ export class Outbox implements Names {
    */
   readonly #unsettled = new Map<string, Map<string, number>>();
   readonly #versions = new Versions();
+  /** The eras that boards have named in answers to edits. Only a loss or a restore makes one. */
+  readonly #toldEras = new Map<string, string>();
   readonly #denied = new DeniedEdits();
   readonly #seen = new Seen();
   /** How many of the open edits are replaced. */
@@ -263,6 +266,14 @@ export class Outbox implements Names {
     const answer = await this.#fleet.askWithRetries<{ era?: string }>(board, request);
     if (answer.status === "ok" && this.#seen.eraOf(board) === former)
       this.see(board, seq, answer.era);
+  }
+
+  latestEraOf(board: string): string {
+    return this.#toldEras.get(board) ?? this.#seen.eraOf(board)?.id ?? FIRST_ERA;
+  }
+
+  onEraTold(board: string, era: string): void {
+    this.#toldEras.set(board, era);
   }
 
   hasStore(): boolean {

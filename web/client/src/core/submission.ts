@@ -42,6 +42,9 @@ export interface Names {
   unseenBoardsOf(edit: LocalEdit): string[];
   see(board: string, seq: number, era?: string): void;
   hasStore(): boolean;
+  /** The latest era of the board that the client knows. No copy from an earlier one is applied. */
+  latestEraOf(board: string): string;
+  onEraTold(board: string, era: string): void;
   /** Whether the live copy of one of the edit's boards is stalled. */
   isStalled(edit: LocalEdit): boolean;
 }
@@ -76,6 +79,7 @@ export async function attempt(
     n,
     at,
     settled,
+    sentIn: names.latestEraOf(edit.decider),
     follows,
     retries: earlier,
     era: eraField(edit.eras, edit.boards),
@@ -196,7 +200,8 @@ export async function submit(
       name = undefined;
       await retries.pause(answer.retryAfterMs);
     } else if (answer.beforeLoss) {
-      // A new time tells the board that the edit has had no outcome.
+      // A new time and the present era tell the board that the edit has had no outcome.
+      if (answer.era !== undefined) names.onEraTold(decider, answer.era);
       if (!hasPatience(answer) && !mayBeApplied) return ended("failed", answer);
       if (edit.restampedAt !== 0) {
         // This server's clock must be slow.

@@ -23,6 +23,8 @@ export interface Denial {
   readonly retryAfterMs?: number;
   /** The edit is `expired` only because its board has had a loss since its `at`. */
   readonly beforeLoss?: boolean;
+  /** The board's present era, if the attempt has named another. */
+  readonly era?: string;
 }
 
 export type Ok<Fields> = { readonly status: "ok" } & Fields;

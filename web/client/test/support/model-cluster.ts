@@ -24,6 +24,7 @@ export interface Received {
   at: number;
   settled?: number;
   follows?: number;
+  sentIn?: string;
   retries?: { client: string; n: number }[];
   boards: Record<string, unknown[]>;
   data: unknown;

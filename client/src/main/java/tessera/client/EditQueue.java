@@ -26,6 +26,9 @@ final class EditQueue {
   final SeenSeqs seen;
   final Numbering numbering = new Numbering();
 
+  /** The eras that boards have named in answers to edits. Only a loss or a restore makes one. */
+  private final Map<String, String> toldEras = new HashMap<>();
+
   private final Map<String, Pipeline> pipelines = new HashMap<>();
   private final Map<String, EditSubmission> latest = new HashMap<>();
   private final Map<List<String>, SendWindow<EditSubmission>> windows = new HashMap<>();
@@ -120,6 +123,23 @@ final class EditQueue {
 
   private SendWindow<EditSubmission> windowOf(List<String> boards) {
     return windows.computeIfAbsent(boards, unused -> new SendWindow<>());
+  }
+
+  /** Returns the latest era of the board that the session knows. */
+  String eraOf(String board) {
+    String told = toldEras.get(board);
+    if (told != null) {
+      return told;
+    }
+    SeenEra era = seen.markOf(board).era();
+    return era == null ? SeenEra.FIRST : era.id;
+  }
+
+  void onEraTold(String board, String era) {
+    if (toldEras.size() == SeenSeqs.MAX_BOARDS) {
+      toldEras.clear();
+    }
+    toldEras.put(board, era);
   }
 
   long nextTicket() {

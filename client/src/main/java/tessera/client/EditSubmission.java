@@ -2,6 +2,7 @@ package tessera.client;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -259,6 +260,9 @@ final class EditSubmission extends RetryingRequest {
         + (follows == 0 ? "" : ",\"follows\":" + follows)
         + (earlierTries.isEmpty() ? "" : retriesField())
         + eraField()
+        + ",\"sentIn\":\""
+        + edits.eraOf(decider())
+        + '"'
         + ",\"timeoutMs\":"
         + ATTEMPT_MILLIS
         + ",\"boards\":{"
@@ -277,6 +281,11 @@ final class EditSubmission extends RetryingRequest {
       }
     }
     return field.toString();
+  }
+
+  /** The board that keeps the edit's outcome. */
+  private String decider() {
+    return boards().size() == 1 ? board : Collections.min(boards());
   }
 
   private String retriesField() {
@@ -374,7 +383,12 @@ final class EditSubmission extends RetryingRequest {
   private void onInvalid(ServerLink link, ServerMessage answer) {
     edits.rewindTo(this);
     boolean mayBeApplied = isInDoubt() || !earlierTries.isEmpty();
-    if (answer.isBeforeLoss && (mayBeApplied || hasPatience())) {
+    if (answer.isBeforeLoss && !answer.era.isEmpty()) {
+      edits.onEraTold(decider(), answer.era);
+    }
+    // Learning the era is no attempt, so it is not left out for lack of patience.
+    boolean isToldEra = !answer.era.isEmpty() && !isRestamped;
+    if (answer.isBeforeLoss && (mayBeApplied || isToldEra || hasPatience())) {
       restamp(link, answer);
     } else if (mayBeApplied && answer.reason.equals("expired")) {
       searchHistory(link, answer);

@@ -197,6 +197,21 @@ final class EditQueueTest {
   }
 
   @Test
+  void anEditNamesTheEraThatItsFirstBoardLastTold() {
+    var unused = session.edit(Edit.on("south", "[]").and("east", "[]"));
+    ScriptedEnvironment.Request first = world.next();
+    first.answer("'status':'invalid','reason':'expired','beforeLoss':true,'era':'0.7-a'");
+    ScriptedEnvironment.Request again = world.next();
+    again.answer("'status':'confirmed','seqs':{'east':8,'south':1}");
+
+    unused = session.edit(EAST);
+
+    assertThat(first.text()).contains("\"sentIn\":\"0\"");
+    assertThat(again.text()).contains("\"sentIn\":\"0.7-a\"", "\"n\":1,");
+    assertThat(world.next().text()).contains("\"sentIn\":\"0.7-a\"");
+  }
+
+  @Test
   void aSlowServerThatAnswersPingsKeepsItsEditUnlessItIsStuck() {
     var unused = session.edit(EAST);
     world.next();

@@ -63,6 +63,14 @@ public sealed interface Answer
 
   /** This attempt had no effect, and never will. */
   record Refused(Refused.Reason reason, String message, int retryAfterMillis) implements Answer {
+    /** Stands for {@link Invalid#BEFORE_LOSS}, since no time of the client's can have expired. */
+    public static final Refused UNDATED_AFTER_LOSS =
+        new Refused(
+            Refused.Reason.CATCHING_UP,
+            "the board has had a loss within six minutes, and an edit without 'at' may be a copy of one"
+                + " whose outcome it took; if you have had no outcome, send it with the present time as 'at'",
+            1_000);
+
     /** Clients see these in lower case. */
     public enum Reason {
       NO_MAJORITY,
@@ -93,6 +101,23 @@ public sealed interface Answer
             Reason.EXPIRED,
             "the board has lost edits since 'at', and this one's outcome may be among them;"
                 + " if you have had no outcome, send it again with the same n and the present time as 'at'");
+
+    private static final String PRESENT_ERA = ", and as 'sentIn' the era ";
+
+    /** The same for an attempt that has said in which era it was sent. */
+    public static Invalid beforeEra(EraId present) {
+      return new Invalid(Reason.EXPIRED, BEFORE_LOSS.message + PRESENT_ERA + present);
+    }
+
+    public boolean isBeforeLoss() {
+      return message.startsWith(BEFORE_LOSS.message);
+    }
+
+    /** Returns the text of the era that was given to {@link #beforeEra}, if any. */
+    public @Nullable String presentEra() {
+      String start = BEFORE_LOSS.message + PRESENT_ERA;
+      return message.startsWith(start) ? message.substring(start.length()) : null;
+    }
 
     /** Ends the message about a board that is written off. */
     public static final String MAY_RETURN = ", unless one of its lost servers returns";

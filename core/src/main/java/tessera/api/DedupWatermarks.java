@@ -32,6 +32,12 @@ public record DedupWatermarks(long floorMillis, List<Client> clients, List<Tombs
   public record Tombstone(long client, long n, long fromMillis, long toMillis) {
     public static final long ANY_CLIENT = 0;
 
+    /**
+     * Covers every edit without {@code at}, on a board that requires one. No client has its key, so
+     * an earlier release takes it for a tombstone that covers nothing.
+     */
+    public static final Tombstone OF_UNDATED_EDITS = new Tombstone(2, Long.MAX_VALUE, 0, 0);
+
     public static Tombstone ofAnyClient(long fromMillis, long toMillis) {
       return new Tombstone(ANY_CLIENT, Long.MAX_VALUE, fromMillis, toMillis);
     }

@@ -57,6 +57,9 @@ public sealed interface Request
    *     It belongs to the attempt, so a resend may name another. A multi-board edit has none
    * @param retries the names under which this edit of one board was tried in vain
    * @param isStampedHere whether this server chose {@code atMillis}; the flag is not sent to peers
+   * @param isUndated whether a server chose it for a client. That is sent to peers from format 13
+   *     on
+   * @param sentIn the latest era of the first board that the client knew when it sent this attempt
    */
   record Edit(
       String subject,
@@ -67,9 +70,35 @@ public sealed interface Request
       List<Part> parts,
       long follows,
       List<EditId> retries,
-      boolean isStampedHere)
+      boolean isStampedHere,
+      boolean isUndated,
+      @Nullable EraId sentIn)
       implements Request {
     public static final int MAX_RETRIES = 16;
+
+    public Edit(
+        String subject,
+        String client,
+        long n,
+        long atMillis,
+        long settled,
+        List<Part> parts,
+        long follows,
+        List<EditId> retries,
+        boolean isStampedHere) {
+      this(
+          subject,
+          client,
+          n,
+          atMillis,
+          settled,
+          parts,
+          follows,
+          retries,
+          isStampedHere,
+          isStampedHere,
+          null);
+    }
 
     public Edit(
         String subject,
@@ -89,12 +118,63 @@ public sealed interface Request
     }
 
     public Edit retrying(List<EditId> names) {
-      return new Edit(subject, client, n, atMillis, settled, parts, follows, names, isStampedHere);
+      return new Edit(
+          subject,
+          client,
+          n,
+          atMillis,
+          settled,
+          parts,
+          follows,
+          names,
+          isStampedHere,
+          isUndated,
+          sentIn);
+    }
+
+    public Edit undated(boolean is) {
+      return new Edit(
+          subject,
+          client,
+          n,
+          atMillis,
+          settled,
+          parts,
+          follows,
+          retries,
+          isStampedHere,
+          is,
+          sentIn);
+    }
+
+    public Edit sentIn(@Nullable EraId era) {
+      return new Edit(
+          subject,
+          client,
+          n,
+          atMillis,
+          settled,
+          parts,
+          follows,
+          retries,
+          isStampedHere,
+          isUndated,
+          era);
     }
 
     public Edit withParts(List<Part> other) {
       return new Edit(
-          subject, client, n, atMillis, settled, other, follows, retries, isStampedHere);
+          subject,
+          client,
+          n,
+          atMillis,
+          settled,
+          other,
+          follows,
+          retries,
+          isStampedHere,
+          isUndated,
+          sentIn);
     }
 
     public boolean namesEras() {
@@ -178,8 +258,11 @@ public sealed interface Request
    * @param isFirstWish whether it comes with the making of the board. That needs no admin and may
    *     be repeated, so it only compares. Before format 12 it may set the retention of an unedited
    *     board
+   * @param requireAt whether the board shall take only edits with {@code at}, or null to leave
+   *     that. A request that sets it has no days
    */
-  record Retention(String board, int days, boolean isFirstWish) implements Request {
+  record Retention(String board, int days, boolean isFirstWish, @Nullable Boolean requireAt)
+      implements Request {
     public static final int DEFAULT_DAYS = 7;
     public static final int MAX_DAYS = 36_500;
 
@@ -187,12 +270,20 @@ public sealed interface Request
       this(board, days, false);
     }
 
+    public Retention(String board, int days, boolean isFirstWish) {
+      this(board, days, isFirstWish, null);
+    }
+
+    public static Retention requiringAt(String board, boolean isRequired) {
+      return new Retention(board, 0, false, isRequired);
+    }
+
     public Retention asFirstWish() {
       return new Retention(board, days, true);
     }
 
     public boolean isChange() {
-      return days != 0;
+      return days != 0 || requireAt != null;
     }
   }
 

@@ -32,13 +32,22 @@ public final class RequestCodec {
     RETRYING_EDIT,
     REDO,
     EDIT_IN_ERAS,
-    ERA_CHECK
+    ERA_CHECK,
+    UNDATED_EDIT,
+    REQUIRE_AT,
+    EDIT_SENT_IN
   }
 
   private RequestCodec() {}
 
   public static void write(Request request, Encoder out) {
     if (request instanceof Request.Edit edit) {
+      if (edit.sentIn() != null) {
+        edit.sentIn().write(out.choice(Kind.EDIT_SENT_IN));
+      }
+      if (edit.isUndated()) {
+        out.choice(Kind.UNDATED_EDIT);
+      }
       boolean namesEras = edit.namesEras();
       if (namesEras) {
         out.choice(Kind.EDIT_IN_ERAS);
@@ -67,6 +76,8 @@ public final class RequestCodec {
       writeHistory(history, out.choice(Kind.HISTORY));
     } else if (request instanceof Request.HistoryCopy copy) {
       writeHistory(copy.page(), out.choice(Kind.HISTORY_COPY).number(copy.era()));
+    } else if (request instanceof Request.Retention setting && setting.requireAt() != null) {
+      out.choice(Kind.REQUIRE_AT).string(setting.board()).flag(setting.requireAt());
     } else if (request instanceof Request.Retention retention) {
       out.choice(Kind.RETENTION).string(retention.board()).number(retention.days());
       out.flag(retention.isFirstWish());
@@ -109,7 +120,13 @@ public final class RequestCodec {
       case FOLLOWING_EDIT -> readEdit(in.number(), List.of(), in);
       case RETRYING_EDIT -> readEdit(in.number(), in.list(EditId::read), in);
       case EDIT_IN_ERAS -> readEditInEras(in);
+      case UNDATED_EDIT -> readWrapped(kind, in).undated(true);
+      case EDIT_SENT_IN -> {
+        EraId era = EraId.read(in);
+        yield readWrapped(kind, in).sentIn(era);
+      }
       case ERA_CHECK -> new Request.EraCheck(in.string(), EraId.read(in), in.number());
+      case REQUIRE_AT -> Request.Retention.requiringAt(in.string(), in.flag());
       case READ -> new Request.Read(in.string(), readSeq(in));
       case BARRIER -> new Request.Barrier(in.string());
       case HISTORY -> readHistory(in);
@@ -139,6 +156,18 @@ public final class RequestCodec {
     };
   }
 
+  /** A kind that adds to an edit wraps only kinds that were listed before it, so none recurs. */
+  private static Request.Edit readWrapped(Kind wrapper, Decoder in) {
+    Kind kind = in.choice(Kind.values());
+    if (kind.compareTo(wrapper) >= 0
+        || kind == Kind.BATCH
+        || kind == Kind.REFERRAL
+        || !(read(kind, in) instanceof Request.Edit edit)) {
+      throw new MalformedException("not an edit");
+    }
+    return edit;
+  }
+
   private static Request.Edit readEdit(long follows, List<EditId> retries, Decoder in) {
     return new Request.Edit(
         in.string(),
@@ -153,10 +182,7 @@ public final class RequestCodec {
   }
 
   private static Request.Edit readEditInEras(Decoder in) {
-    Kind kind = in.choice(Kind.values());
-    if (kind == Kind.EDIT_IN_ERAS || !(read(kind, in) instanceof Request.Edit edit)) {
-      throw new MalformedException("only an edit has eras");
-    }
+    Request.Edit edit = readWrapped(Kind.EDIT_IN_ERAS, in);
     var parts = new ArrayList<Request.Part>(edit.parts().size());
     for (int i = 0; i < edit.parts().size(); i++) {
       parts.add(edit.parts().get(i).seenAt(EraMark.readOptional(in)));

@@ -19,7 +19,12 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
     board.whenCurrent(
         answer,
         current -> {
-          if (!request.isChange() || request.days() == board.machine().retainDays()) {
+          Boolean requireAt = request.requireAt();
+          if (requireAt != null && requireAt != board.machine().dedupTable().requiresAt()) {
+            participant.multicast(
+                new BoardMessage.RequireAt(requireAt),
+                given -> current.accept(given instanceof Answer.Reached ? report() : given));
+          } else if (request.days() == 0 || request.days() == board.machine().retainDays()) {
             current.accept(report());
           } else if (request.isFirstWish() && !mayGrantFirstWish()) {
             current.accept(
@@ -46,7 +51,9 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
   private Report report() {
     long oldestSeq = board.editHistory().oldestSeq();
     String era = board.machine().eraId().toString();
-    return new Report.Retention(board.name(), board.machine().retainDays(), oldestSeq, era);
+    Boolean requireAt = board.machine().dedupTable().requiresAt() ? true : null;
+    return new Report.Retention(
+        board.name(), board.machine().retainDays(), oldestSeq, era, requireAt);
   }
 
   @Override

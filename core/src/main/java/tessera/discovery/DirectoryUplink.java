@@ -190,7 +190,10 @@ public final class DirectoryUplink {
             edit.settled(),
             edit.parts(),
             /* follows= */ 0,
-            true)
+            /* retries= */ List.of(),
+            /* isStampedHere= */ true,
+            /* isUndated= */ false,
+            /* sentIn= */ null)
         : request;
   }
 

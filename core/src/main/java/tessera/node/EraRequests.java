@@ -15,7 +15,9 @@ import tessera.routing.RoutingRefusals;
 /** Serves the requests in which a client says in which era it has seen a {@code seq}. */
 record EraRequests(ClusterInspector inspector, BoardResolver resolver) {
   /** Before it has joined, a server cannot tell whether its peers can read an era. */
-  static final Answer NOT_JOINED = RoutingRefusals.catchingUp("this server has yet to join");
+  static final Answer NOT_JOINED =
+      RoutingRefusals.catchingUp(
+          "this server has not heard from the directory: is the cluster founded (tessera init), and are most seeds up?");
 
   /** Returns the check that must pass before the request is served, if it needs one. */
   static Request.@Nullable EraCheck checkBefore(Request request) {

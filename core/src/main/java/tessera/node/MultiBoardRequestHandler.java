@@ -56,16 +56,7 @@ final class MultiBoardRequestHandler {
   void edit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
     List<Request.Part> parts =
         edit.parts().stream().sorted(Comparator.comparing(Request.Part::board)).toList();
-    var sorted =
-        new Request.Edit(
-            edit.subject(),
-            edit.client(),
-            edit.n(),
-            edit.atMillis(),
-            edit.settled(),
-            parts,
-            edit.follows(),
-            edit.isStampedHere());
+    Request.Edit sorted = edit.withParts(parts);
     vet(
         sorted,
         parts.size() - 1,

@@ -38,7 +38,8 @@ public sealed interface BoardMessage {
     SET_TIME_BACK,
     RETRYING_EDIT,
     REDONE,
-    SKIP;
+    SKIP,
+    REQUIRE_AT;
 
     private static final Kind[] ALL = values();
     private static final int BITS = 5;
@@ -137,6 +138,7 @@ public sealed interface BoardMessage {
       case FORGET -> new Forget(Timestamps.read(in));
       case REBASE -> new Rebase();
       case RETAIN -> new Retain(in.int31());
+      case REQUIRE_AT -> new RequireAt(in.flag());
       case SET_TIME_BACK -> new SetTimeBack(in.number(), in.number());
       case REDONE -> Redone.read(in);
       case SKIP -> new Skip(in.number(), in.number());
@@ -196,6 +198,14 @@ public sealed interface BoardMessage {
     }
   }
 
+  /** Sets whether the board takes only edits that have {@code at}. */
+  record RequireAt(boolean isRequired) implements BoardMessage {
+    @Override
+    public void write(Encoder out, int format) {
+      Kind.REQUIRE_AT.begin(out, format).flag(isRequired);
+    }
+  }
+
   /**
    * Corrects a time that wrong clocks gave the board. It has no effect unless the board still has
    * that very time, so a delayed message does no harm.
@@ -226,6 +236,8 @@ public sealed interface BoardMessage {
    * @param fingerprint that of the whole edit. Logs of disk format 10 and earlier lack it
    * @param follows as in {@link tessera.api.Request.Edit}. It is written only if it is not 0
    * @param retries as in {@link tessera.api.Request.Edit}
+   * @param isUndated as in {@link tessera.api.Request.Edit}. It shares a number with {@code
+   *     isTentative}, and is never set before format 13
    */
   record Edit(
       EditId id,
@@ -237,8 +249,12 @@ public sealed interface BoardMessage {
       boolean mayNotGrow,
       long fingerprint,
       long follows,
-      List<EditId> retries)
+      List<EditId> retries,
+      boolean isUndated)
       implements BoardMessage {
+    private static final int TENTATIVE = 1;
+    private static final int UNDATED = 2;
+
     public Edit(
         EditId id,
         long atMillis,
@@ -259,7 +275,8 @@ public sealed interface BoardMessage {
           mayNotGrow,
           fingerprint,
           follows,
-          List.of());
+          List.of(),
+          false);
     }
 
     public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
@@ -272,17 +289,38 @@ public sealed interface BoardMessage {
     }
 
     private static Edit read(Kind kind, Decoder in) {
+      long flags;
       return new Edit(
           EditId.read(in),
           in.number(),
           in.number(),
           Timestamps.read(in),
           in.bytes(),
-          in.flag(),
+          ((flags = in.number()) & TENTATIVE) != 0,
           in.flag(),
           in.fixed64(),
           kind == Kind.EDIT ? 0 : in.number(),
-          kind == Kind.RETRYING_EDIT ? in.list(EditId::read) : List.of());
+          kind == Kind.RETRYING_EDIT ? in.list(EditId::read) : List.of(),
+          (flags & UNDATED) != 0);
+    }
+
+    private long flags() {
+      return (isTentative ? TENTATIVE : 0) | (isUndated ? UNDATED : 0);
+    }
+
+    private Edit withFlags(long flags, long ofEdit) {
+      return new Edit(
+          id,
+          atMillis,
+          settled,
+          timestamps,
+          opsJson,
+          (flags & TENTATIVE) != 0,
+          mayNotGrow,
+          ofEdit,
+          follows,
+          retries,
+          (flags & UNDATED) != 0);
     }
 
     @Override
@@ -301,13 +339,24 @@ public sealed interface BoardMessage {
           withoutGrowth,
           ofEdit,
           follows,
-          retries);
+          retries,
+          isUndated);
     }
 
     /** Returns the attempt with these operations and their fingerprint. */
     Edit withOps(byte[] ops, long ofOps) {
       return new Edit(
-          id, atMillis, settled, timestamps, ops, isTentative, mayNotGrow, ofOps, follows, retries);
+          id,
+          atMillis,
+          settled,
+          timestamps,
+          ops,
+          isTentative,
+          mayNotGrow,
+          ofOps,
+          follows,
+          retries,
+          isUndated);
     }
 
     Edit named(EditId name) {
@@ -328,7 +377,7 @@ public sealed interface BoardMessage {
     public void write(Encoder out, int format) {
       Kind kind =
           !retries.isEmpty() ? Kind.RETRYING_EDIT : follows == 0 ? Kind.EDIT : Kind.FOLLOWING_EDIT;
-      writeStart(kind.begin(out, format)).flag(isTentative).flag(mayNotGrow).fixed64(fingerprint);
+      writeStart(kind.begin(out, format)).number(flags()).flag(mayNotGrow).fixed64(fingerprint);
       if (kind != Kind.EDIT) {
         out.number(follows);
       }
@@ -368,11 +417,10 @@ public sealed interface BoardMessage {
       Edit own = Edit.readStart(in);
       List<Vote> votes = in.list(Vote::read);
       Answer.Rejected objection = readObjection(in);
-      boolean isTentative = in.flag();
+      long flags = in.number();
       long beganAtSeq = in.number();
       Eras eras = in.flag() ? Eras.read(in) : null;
-      return new Decide(
-          own.with(isTentative, false, in.fixed64()), votes, objection, beganAtSeq, eras);
+      return new Decide(own.withFlags(flags, in.fixed64()), votes, objection, beganAtSeq, eras);
     }
 
     static Answer.@Nullable Rejected readObjection(Decoder in) {
@@ -406,7 +454,7 @@ public sealed interface BoardMessage {
       if (objection != null) {
         AnswerCodec.write(objection, out);
       }
-      out.flag(own.isTentative()).number(beganAtSeq).flag(eras != null);
+      out.number(own.flags()).number(beganAtSeq).flag(eras != null);
       if (eras != null) {
         eras.write(out);
       }

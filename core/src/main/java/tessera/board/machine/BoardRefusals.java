@@ -16,6 +16,11 @@ public final class BoardRefusals {
           "a different edit has already used this \"client\" and \"n\", so this one is not applied;"
               + " give each edit a new n, and each run of a program a new random client");
 
+  public static final Answer AT_REQUIRED =
+      new Answer.Invalid(
+          Answer.Invalid.Reason.MALFORMED,
+          "this board requires \"at\", the time at which the edit was first sent, in Unix milliseconds");
+
   /** The answer to an attempt that may be the edit which has its name, or a different one. */
   static final Answer INCOMPARABLE =
       new Answer.Invalid(

@@ -30,8 +30,9 @@ import tessera.base.Encoder;
  * are corrected.
  *
  * <p>An edit without {@code at} gets a new timestamp at each attempt, so no record of its earlier
- * timestamps can identify it. It relies on the ten minutes, and on one more rule: an attempt is not
- * evaluated if an outcome may have been both recorded and dropped while it was in flight.
+ * timestamps can identify it. It has expired if its client's name is known with a forgotten {@code
+ * n} that is no lower. Nor is an attempt evaluated if an outcome may have been both recorded and
+ * dropped while it was in flight.
  */
 public final class DedupTable {
   /** For how long a client may resend an edit, and so how far the floor trails the time. */
@@ -149,6 +150,16 @@ public final class DedupTable {
    */
   @Nullable Answer recall(
       EditId id, long fingerprint, long atMillis, Timestamps timestamps, String board) {
+    return recall(id, fingerprint, atMillis, /* isUndated= */ false, timestamps, board);
+  }
+
+  @Nullable Answer recall(
+      EditId id,
+      long fingerprint,
+      long atMillis,
+      boolean isUndated,
+      Timestamps timestamps,
+      String board) {
     ClientOutcomes client = clients.find(id);
     if (client != null) {
       EditOutcome outcome = client.find(id.n());
@@ -160,7 +171,8 @@ public final class DedupTable {
         return outcome != null ? outcome.answerTo(fingerprint, board) : settled(id);
       }
     }
-    if (!isKnownToBeOld(client, id, atMillis, timestamps)) {
+    boolean isLateCopy = isUndated && mayHaveForgottenUndated(client, id);
+    if (!isLateCopy && !isKnownToBeOld(client, id, atMillis, timestamps)) {
       if (!isClosed(atMillis)) {
         return null;
       }
@@ -173,7 +185,14 @@ public final class DedupTable {
       forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
       forgottenEdits.compact(timestamps);
     }
-    return expired();
+    return isLateCopy ? expiredWithoutAt() : expired();
+  }
+
+  private static Answer expiredWithoutAt() {
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.EXPIRED,
+        "it has no 'at', and the board has forgotten this client's edits up to its n;"
+            + " its history tells what became of the edit. Give a new edit a higher n, or 'at'");
   }
 
   static Answer expired() {
@@ -206,8 +225,24 @@ public final class DedupTable {
   }
 
   public boolean willHaveExpired(BoardMessage.Edit edit) {
-    return isKnownToBeOld(clients.find(edit.id()), edit.id(), edit.atMillis(), edit.timestamps())
-        || isClosed(edit.atMillis());
+    ClientOutcomes client = clients.find(edit.id());
+    return isKnownToBeOld(client, edit.id(), edit.atMillis(), edit.timestamps())
+        || isClosed(edit.atMillis())
+        || (edit.isUndated() && mayHaveForgottenUndated(client, edit.id()));
+  }
+
+  private boolean mayHaveForgottenUndated(@Nullable ClientOutcomes client, EditId id) {
+    return (client != null && client.mayHaveForgottenUndated(id.n()))
+        || forgottenEdits.coversUndated(id);
+  }
+
+  /** Whether the board takes no edit without {@code at}. */
+  public boolean requiresAt() {
+    return forgottenEdits.coversAllUndated();
+  }
+
+  void requireAt(boolean isRequired) {
+    forgottenEdits.setCoversAllUndated(isRequired);
   }
 
   private boolean isClosed(long atMillis) {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 import tessera.api.DedupWatermarks.Tombstone;
 import tessera.api.EditId;
 import tessera.base.Decoder;
@@ -46,11 +48,55 @@ public final class ForgottenEdits {
   private final ArrayList<Tombstone> named = new ArrayList<>(0);
 
   private final IntervalSet anonymous = new IntervalSet();
+  private boolean coversAllUndated;
+
+  /**
+   * For each client, an {@code n} that none of its tombstones exceeds, so that a new edit without
+   * {@code at} needs no search. It is in memory only, and is made for the first such edit.
+   */
+  private @Nullable Long2LongHashMap bounds;
+
+  /**
+   * Returns whether a tombstone of this client covers the edit at any time. One for a single
+   * instant says only that its own {@code n} has expired, perhaps by a slow clock's stamp.
+   */
+  boolean coversUndated(EditId id) {
+    if (named.isEmpty()) {
+      return false;
+    }
+    if (bounds == null) {
+      bounds = new Long2LongHashMap(Long.MIN_VALUE);
+      named.forEach(this::raiseBound);
+    }
+    long client = keyOf(id);
+    return id.n() <= bounds.get(client)
+        && named.stream()
+            .filter(it -> it.client() == client)
+            .anyMatch(it -> it.fromMillis() == it.toMillis() ? id.n() == it.n() : id.n() <= it.n());
+  }
+
+  private void raiseBound(Tombstone tombstone) {
+    if (bounds != null && tombstone.n() > bounds.get(tombstone.client())) {
+      bounds.put(tombstone.client(), tombstone.n());
+    }
+  }
+
+  private static long keyOf(EditId id) {
+    return Tombstone.keyOf(ClientName.of(id).text());
+  }
+
+  boolean coversAllUndated() {
+    return coversAllUndated;
+  }
+
+  void setCoversAllUndated(boolean covers) {
+    coversAllUndated = covers;
+  }
 
   boolean coversByName(EditId id, long atMillis) {
     int first = firstEndingAfter(atMillis - 1);
     if (first < named.size()) {
-      long client = Tombstone.keyOf(ClientName.of(id).text());
+      long client = keyOf(id);
       for (Tombstone tombstone : named.subList(first, named.size())) {
         if (tombstone.client() == client && id.n() <= tombstone.n()) {
           return true;
@@ -68,8 +114,11 @@ public final class ForgottenEdits {
   void add(Tombstone tombstone) {
     if (tombstone.client() == Tombstone.ANY_CLIENT) {
       anonymous.add(tombstone.fromMillis(), tombstone.toMillis());
+    } else if (tombstone.equals(Tombstone.OF_UNDATED_EDITS)) {
+      coversAllUndated = true;
     } else {
       named.add(firstEndingAfter(tombstone.toMillis()), tombstone);
+      raiseBound(tombstone);
     }
   }
 
@@ -79,10 +128,12 @@ public final class ForgottenEdits {
         firstEndingAfter(
             tombstones.stream().mapToLong(Tombstone::toMillis).min().orElse(Long.MAX_VALUE));
     for (Tombstone tombstone : tombstones) {
-      if (tombstone.client() == Tombstone.ANY_CLIENT) {
+      if (tombstone.client() == Tombstone.ANY_CLIENT
+          || tombstone.equals(Tombstone.OF_UNDATED_EDITS)) {
         add(tombstone);
       } else {
         named.add(tombstone);
+        raiseBound(tombstone);
       }
     }
     // The sort is stable.
@@ -90,7 +141,8 @@ public final class ForgottenEdits {
   }
 
   long bytes() {
-    return (long) TOMBSTONE_BYTES * named.size();
+    return (long) TOMBSTONE_BYTES * named.size()
+        + (bounds == null ? 0 : 2L * Long.BYTES * bounds.capacity());
   }
 
   /** Removes the names from the earliest tombstones, if there are too many. */
@@ -108,6 +160,9 @@ public final class ForgottenEdits {
     if (halves) {
       named.trimToSize();
     }
+    if (bounds != null && bounds.size() > 2 * named.size()) {
+      bounds = null;
+    }
   }
 
   /** A new list, from which {@link #add} builds an equal summary. */
@@ -115,6 +170,9 @@ public final class ForgottenEdits {
     var all = new ArrayList<>(named);
     for (int i = 0; i < anonymous.size(); i++) {
       all.add(Tombstone.ofAnyClient(anonymous.from(i), anonymous.to(i)));
+    }
+    if (coversAllUndated) {
+      all.add(Tombstone.OF_UNDATED_EDITS);
     }
     return all;
   }

@@ -148,6 +148,9 @@ public final class Formats {
   /** A recovering directory takes a drain or a removal back without judging it again. */
   public static final int LOST_DUTIES = 13;
 
+  /** A board is told that an edit has no {@code at}, and can be set to require one. */
+  public static final int UNDATED_EDITS = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -101,7 +101,11 @@ public record AdminAction(
     } else if (request instanceof Command.Resize resize) {
       action = new AdminAction(subject, "resize", resize.board(), "replicas=" + resize.replicas());
     } else if (request instanceof Request.Retention retention && retention.isChange()) {
-      action = new AdminAction(subject, "retain", retention.board(), "days=" + retention.days());
+      String details =
+          retention.requireAt() == null
+              ? "days=" + retention.days()
+              : "requireAt=" + retention.requireAt();
+      action = new AdminAction(subject, "retain", retention.board(), details);
     } else if (request instanceof Command.Drain drain) {
       action = new AdminAction(subject, "drain", drain.server().name(), "");
     } else if (request instanceof Command.Undrain undrain) {

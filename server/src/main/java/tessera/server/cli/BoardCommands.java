@@ -135,6 +135,21 @@ public final class BoardCommands {
                 board, answer.path("retainDays").asInt(), answer.path("oldestSeq").asLong()));
   }
 
+  @Command(
+      name = "require-at",
+      description =
+          "Makes a board refuse edits without 'at', whose late copies it cannot always recognize.")
+  void requireAt(
+      @Parameters(paramLabel = "BOARD") String board,
+      @Option(names = "--off", description = "Lets the board take such edits again.") boolean isOff,
+      @Mixin RemoteOptions remote)
+      throws InterruptedException {
+    remote.say(
+        remote.send(
+            "PUT", pathOf(board) + "/retention", RemoteOptions.object().put("requireAt", !isOff)),
+        board + (isOff ? " takes" : " refuses") + " edits without 'at'.");
+  }
+
   @Command(description = "Gives a board another number of replicas, while it is in use.")
   void resize(
       @Parameters(paramLabel = "BOARD") String board,

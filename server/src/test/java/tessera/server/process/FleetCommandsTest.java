@@ -18,7 +18,7 @@ import tessera.server.testing.Http;
 class FleetCommandsTest {
   private static final String BOOKING =
       """
-      {"client": "c", "n": %d, "boards": {"north": [{"op": "equip", "addBerths": ["B%d"]}]}}""";
+      {"client": "c", "n": %d, "at": %d, "boards": {"north": [{"op": "equip", "addBerths": ["B%d"]}]}}""";
 
   private static final String MOVE =
       """
@@ -180,7 +180,10 @@ class FleetCommandsTest {
         cluster
             .server("s1")
             .http
-            .insist("POST", "/v1/edits", BOOKING.formatted(n, n).replace("north", board));
+            .insist(
+                "POST",
+                "/v1/edits",
+                BOOKING.formatted(n, System.currentTimeMillis(), n).replace("north", board));
     return answer.json().path("seqs").path(board).asLong();
   }
 

@@ -15,7 +15,7 @@ import tessera.server.testing.Socket;
 class KeptCopyTest {
   private static final String EDIT =
       """
-      {"client": "c", "n": %d, "boards": {"%s": [{"op": "equip", "addBerths": ["B%1$d"]}]}}""";
+      {"client": "c", "n": %d, "at": %d, "boards": {"%s": [{"op": "equip", "addBerths": ["B%1$d"]}]}}""";
 
   @TempDir Path dir;
   private ProcessCluster cluster;
@@ -111,7 +111,8 @@ class KeptCopyTest {
   }
 
   private void tryToChange(String copy) throws Exception {
-    Http.Response edited = call("POST", "/v1/edits", EDIT.formatted(3, copy));
+    Http.Response edited =
+        call("POST", "/v1/edits", EDIT.formatted(3, System.currentTimeMillis(), copy));
     assertThat(edited.code()).isEqualTo(400);
     assertThat(edited.field("reason")).isEqualTo("read_only");
     try (Socket socket = Socket.to(admin)) {
@@ -121,7 +122,10 @@ class KeptCopyTest {
   }
 
   private Http.Response edit(String via, int n) throws Exception {
-    return cluster.server(via).http.insist("POST", "/v1/edits", EDIT.formatted(n, "north"));
+    return cluster
+        .server(via)
+        .http
+        .insist("POST", "/v1/edits", EDIT.formatted(n, System.currentTimeMillis(), "north"));
   }
 
   private Http.Response call(String method, String path, String body) throws Exception {

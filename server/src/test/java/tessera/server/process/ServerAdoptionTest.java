@@ -16,7 +16,7 @@ import tessera.server.testing.Http;
 class ServerAdoptionTest {
   private static final String EDIT =
       """
-      {"client": "c", "n": %d, "boards": {"north": [{"op": "equip", "addBerths": ["B%1$d"]}]}}""";
+      {"client": "c", "n": %d, "at": %d, "boards": {"north": [{"op": "equip", "addBerths": ["B%1$d"]}]}}""";
 
   @TempDir Path dir;
   private ProcessCluster cluster;
@@ -70,7 +70,8 @@ class ServerAdoptionTest {
   }
 
   private void observeFence(Http fenced) throws Exception {
-    Http.Response refused = fenced.send("POST", "/v1/edits", EDIT.formatted(4));
+    Http.Response refused =
+        fenced.send("POST", "/v1/edits", EDIT.formatted(4, System.currentTimeMillis()));
     assertThat(refused.code()).isEqualTo(503);
     assertThat(refused.field("message")).contains("s1 is fenced", "tessera server adopt");
     assertThat(fenced.get("/v1/boards/north").code()).isEqualTo(503);
@@ -91,7 +92,10 @@ class ServerAdoptionTest {
   }
 
   private Http.Response edit(String via, int n) throws Exception {
-    return cluster.server(via).http.insist("POST", "/v1/edits", EDIT.formatted(n));
+    return cluster
+        .server(via)
+        .http
+        .insist("POST", "/v1/edits", EDIT.formatted(n, System.currentTimeMillis()));
   }
 
   private String run(String via, String command, int exitCode) throws Exception {

@@ -1,6 +1,7 @@
 package tessera.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.check.Violation.require;
 import static tessera.sim.fleet.Ops.annotate;
@@ -19,12 +20,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.EditId;
+import tessera.api.EraId;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
-import tessera.sim.check.Violation;
+import tessera.board.machine.BoardRefusals;
 
 /** Tests the answers to edits whose outcomes an accepted loss has taken. */
 final class LostOutcomesTest extends NorthScenario {
@@ -202,9 +204,6 @@ final class LostOutcomesTest extends NorthScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only its own time shows that a copy is from before the loss",
-      withExceptions = Violation.class)
   void aLateCopyWithoutATimeOfARejectedEditIsNotAppliedAfterALoss() {
     cutOffTheSequencer();
     fleet.runFor(NOTICED);
@@ -217,6 +216,76 @@ final class LostOutcomesTest extends NorthScenario {
 
     require(
         !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
+  }
+
+  @Test
+  void inTheSeventhMinuteSuchACopyIsJudgedOnceAsANewEdit() {
+    cutOffTheSequencer();
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north"), E));
+    assertThat(askWithoutATime(2, RIVAL, E)).isInstanceOf(Answer.Rejected.class);
+    loseTheMajority();
+    fleet.runFor(Duration.ofMinutes(5));
+    assertThat(askWithoutATime(2, RIVAL, A)).isInstanceOf(Answer.Refused.class);
+    fleet.runFor(Duration.ofMinutes(1).plus(CALM));
+    fleet.restart(D);
+    fleet.runFor(CALM);
+
+    Answer late = askWithoutATime(2, RIVAL, D);
+
+    assertConfirmed(late);
+    assertThat(askWithoutATime(2, RIVAL, A)).isEqualTo(late);
+    assertThat(askWithoutATime(3, AURORA, D)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void aBoardThatRequiresATimeTakesNoSuchCopyAfterALossAndARestart() {
+    beginWithNorthOn(6, D, E, F);
+    assertThat(ask(Request.Retention.requiringAt("north", true), A)).isInstanceOf(Report.class);
+    fleet.runFor(NOTICED);
+    loseTheMajority();
+    fleet.runFor(Duration.ofMinutes(7));
+    fleet.restart(A, B, C, D);
+    fleet.runFor(CALM);
+
+    for (ServerId via : List.of(A, B, C, D)) {
+      assertThat(askWithoutATime(1, AURORA, via)).isEqualTo(BoardRefusals.AT_REQUIRED);
+    }
+    assertConfirmed(ask(edit(1, AURORA, "north"), D));
+  }
+
+  @Test
+  void aLateCopyThatNamesItsEraIsNotAppliedWhateverItsTime() {
+    cutOffTheSequencer();
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north"), E));
+    assertThat(ask(edit(2, RIVAL, "north").sentIn(EraId.FIRST), E))
+        .isInstanceOf(Answer.Rejected.class);
+    loseTheMajority();
+    fleet.runFor(CALM);
+
+    // A clock that was ahead has dated it after the loss.
+    var again = (Answer.Invalid) ask(edit(2, RIVAL, "north").sentIn(EraId.FIRST), A);
+
+    assertThat(again.isBeforeLoss()).isTrue();
+    EraId present = EraId.parse(requireNonNull(again.presentEra()));
+    assertConfirmed(ask(edit(3, AURORA, "north").sentIn(present), A));
+    assertConfirmed(ask(edit(3, AURORA, "north").sentIn(EraId.FIRST), A));
+  }
+
+  @Test
+  void oneThatNamesNoEraAndIsDatedAfterTheLossIsJudgedOnceAsANewEdit() {
+    cutOffTheSequencer();
+    fleet.runFor(NOTICED);
+    assertConfirmed(ask(edit(1, AURORA, "north"), E));
+    assertThat(ask(edit(2, RIVAL, "north"), E)).isInstanceOf(Answer.Rejected.class);
+    loseTheMajority();
+    fleet.runFor(CALM);
+
+    Answer late = ask(edit(2, RIVAL, "north"), A);
+
+    assertConfirmed(late);
+    assertThat(ask(edit(2, RIVAL, "north"), D)).isEqualTo(late);
   }
 
   @Test

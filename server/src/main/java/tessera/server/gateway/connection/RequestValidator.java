@@ -123,7 +123,9 @@ public record RequestValidator(Rights rights) {
         partsInEras(message),
         Math.max(0, message.follows),
         message.retries.isEmpty() ? List.of() : retries(message, client),
-        message.at == ABSENT);
+        message.at == ABSENT,
+        message.at == ABSENT,
+        message.sentIn);
   }
 
   private static List<Request.Part> partsInEras(ClientRequest message) {
@@ -198,6 +200,10 @@ public record RequestValidator(Rights rights) {
 
   /** Validates a change of a board's retention. The caller checks the right to make it. */
   public static Request.Retention retain(ClientRequest message) {
+    if (message.requireAt != null) {
+      require(message.retainDays == ABSENT, "set \"retainDays\" and \"requireAt\" one at a time");
+      return Request.Retention.requiringAt(boardId(message.board), message.requireAt);
+    }
     require(
         message.retainDays >= 1 && message.retainDays <= Request.Retention.MAX_DAYS,
         "\"retainDays\" must be 1 to " + Request.Retention.MAX_DAYS);

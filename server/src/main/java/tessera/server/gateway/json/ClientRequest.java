@@ -3,6 +3,7 @@ package tessera.server.gateway.json;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tessera.api.EraId;
 import tessera.api.EraMark;
 import tessera.api.Request;
 
@@ -37,6 +38,7 @@ public final class ClientRequest {
   public long at = ABSENT;
   public long settled = ABSENT;
   public long follows = ABSENT;
+  public @Nullable EraId sentIn;
   public List<Try> retries = List.of();
   public List<Request.Part> parts = List.of();
 
@@ -59,6 +61,7 @@ public final class ClientRequest {
   public @Nullable String app;
   public long replicas = ABSENT;
   public long retainDays = ABSENT;
+  public @Nullable Boolean requireAt;
   public @Nullable String affinity;
   public List<String> servers = List.of();
   public byte @Nullable [] initJson;

@@ -8,7 +8,18 @@ import org.jspecify.annotations.Nullable;
 /** Recognises the words that every edit has, so that no string need be made for them. */
 final class CommonWords {
   private static final String[] WORDS = {
-    "type", "edit", "ref", "client", "n", "at", "settled", "follows", "timeoutMs", "boards", "era"
+    "type",
+    "edit",
+    "ref",
+    "client",
+    "n",
+    "at",
+    "settled",
+    "follows",
+    "timeoutMs",
+    "boards",
+    "era",
+    "sentIn"
   };
   private static final byte[][] BYTES =
       Arrays.stream(WORDS).map(word -> word.getBytes(US_ASCII)).toArray(byte[][]::new);

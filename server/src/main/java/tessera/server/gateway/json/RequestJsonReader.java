@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.api.EraId;
 import tessera.api.EraMark;
 import tessera.api.Request;
 import tessera.base.MalformedException;
@@ -120,6 +121,7 @@ public final class RequestJsonReader {
           message.era = era();
         }
       }
+      case "sentIn" -> message.sentIn = eraId(name);
       case "limit" -> message.limit = count(name);
       case "data" -> message.dataJson = raw();
       case "local" -> message.local = flag(name);
@@ -132,6 +134,7 @@ public final class RequestJsonReader {
       case "app" -> message.app = string(name);
       case "replicas" -> message.replicas = count(name);
       case "retainDays" -> message.retainDays = count(name);
+      case "requireAt" -> message.requireAt = flag(name);
       case "affinity" -> message.affinity = string(name);
       case "servers" -> message.servers = strings(name, "an array of names");
       case "init" -> message.initJson = raw();
@@ -184,6 +187,16 @@ public final class RequestJsonReader {
       return text == null ? null : EraMark.parse(text);
     } catch (MalformedException e) {
       flaw(ClientRequest.ERA_ADVICE);
+      return null;
+    }
+  }
+
+  private @Nullable EraId eraId(String name) {
+    String text = string(name);
+    try {
+      return text == null ? null : EraId.parse(text);
+    } catch (MalformedException e) {
+      flaw("\"" + name + "\" must be an \"era\" that a server has given, or \"0\"");
       return null;
     }
   }

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 public enum RequestKind {
   PLAIN("", ""),
-  EDIT("client n at settled follows retries era boards", ""),
+  EDIT("client n at settled follows retries sentIn era boards", ""),
   READ("", "atLeast era sha256"),
   CUT("boards sha256", "sha256"),
   HISTORY("", "after era limit"),
   CREATE("app replicas affinity servers init retainDays", ""),
-  RETAIN("retainDays", ""),
+  RETAIN("retainDays requireAt", ""),
   RESIZE("replicas", ""),
   CHECK_STOP("servers", ""),
   VOUCH("servers board confirm", ""),

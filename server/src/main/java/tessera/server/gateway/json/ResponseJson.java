@@ -92,8 +92,12 @@ public final class ResponseJson {
       error(json, "unknown", "no_outcome", unknown.message());
     } else if (answer instanceof Answer.Invalid invalid) {
       error(json, "invalid", lowerCase(invalid.reason()), invalid.message());
-      if (invalid.equals(Answer.Invalid.BEFORE_LOSS)) {
+      if (invalid.isBeforeLoss()) {
         json.field("beforeLoss", true);
+      }
+      String era = invalid.presentEra();
+      if (era != null) {
+        json.field("era", era);
       }
     } else {
       success(json.field("status", "ok"), answer);

@@ -12,8 +12,10 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.EraId;
 import tessera.api.EraMark;
 import tessera.api.Request;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.sim.check.Tag;
 import tessera.sim.world.Connection;
@@ -39,6 +41,7 @@ public final class SimulatedClient {
   private boolean settles;
   private boolean namesEras;
   private boolean unstamped;
+  private @Nullable EraId sentIn;
   private long lastN;
 
   SimulatedClient(SimulatedFleet fleet, String name) {
@@ -79,7 +82,7 @@ public final class SimulatedClient {
 
   /**
    * Leaves {@code at} out, so that each attempt is stamped by the server that takes it, and gives
-   * an edit up after five minutes.
+   * an edit up after five minutes if the fleet has begun in a format that needs that.
    */
   public SimulatedClient unstamped() {
     unstamped = true;
@@ -88,6 +91,7 @@ public final class SimulatedClient {
 
   /** Says with each edit in which era it has seen the boards, as the client libraries do. */
   public SimulatedClient namingEras() {
+    sentIn = EraId.FIRST;
     namesEras = true;
     return this;
   }
@@ -127,7 +131,7 @@ public final class SimulatedClient {
                         .seenAt(seenOf(part.board())))
             .toList();
     long atMillis = fleet.server(server).wallMillis() - ageMillis;
-    var edit = new Request.Edit("planner", name, n, atMillis, settled, tagged);
+    var edit = new Request.Edit("planner", name, n, atMillis, settled, tagged).sentIn(sentIn);
     fleet.world().tell(observer -> observer.onEditMade(edit));
     return send(edit, server);
   }
@@ -176,6 +180,7 @@ public final class SimulatedClient {
 
   boolean mayResend(Request request, long firstSentNanos) {
     return !(unstamped && request instanceof Request.Edit)
+        || fleet.world().builds().older().format() >= Formats.UNDATED_EDITS
         || fleet.stopwatchNanos() - firstSentNanos < RESEND_WINDOW_NANOS;
   }
 

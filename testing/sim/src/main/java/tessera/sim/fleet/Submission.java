@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.EraId;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.check.Tag;
@@ -28,6 +29,7 @@ public final class Submission {
   private Consumer<Submission> listeners = unused -> {};
   private @Nullable Answer outcome;
   private boolean over;
+  private boolean isRestamped;
 
   Submission(
       SimulatedFleet fleet,
@@ -142,21 +144,24 @@ public final class Submission {
     }
     if (outcome == null
         && isAnswered()
-        && lastAnswer().equals(Answer.Invalid.BEFORE_LOSS)
+        && (isBeforeLoss(lastAnswer()) || lastAnswer().equals(Answer.Refused.UNDATED_AFTER_LOSS))
         && request instanceof Request.Edit edit) {
       // Like the libraries, it says by a new time that it has had no outcome.
       long atMillis = Math.max(edit.atMillis(), fleet.server(server).wallMillis());
+      isRestamped = true;
+      String era = lastAnswer() instanceof Answer.Invalid invalid ? invalid.presentEra() : null;
       request =
           new Request.Edit(
-              edit.subject(),
-              edit.client(),
-              edit.n(),
-              atMillis,
-              edit.settled(),
-              edit.parts(),
-              edit.follows(),
-              edit.retries(),
-              false);
+                  edit.subject(),
+                  edit.client(),
+                  edit.n(),
+                  atMillis,
+                  edit.settled(),
+                  edit.parts(),
+                  edit.follows(),
+                  edit.retries(),
+                  false)
+              .sentIn(era == null ? edit.sentIn() : EraId.parse(era));
     }
     long allowedNanos = answers.isEmpty() ? firstTimeoutNanos : timeoutNanos;
     Runnable onLost = () -> onAnswer.accept(LOST);
@@ -164,8 +169,18 @@ public final class Submission {
         .server(server)
         .connect(onLost)
         .ifPresentOrElse(
-            connection -> planner.sendOver(connection, request, allowedNanos, onAnswer),
+            connection -> {
+              if (isRestamped) {
+                connection.submit(request, allowedNanos, onAnswer);
+              } else {
+                planner.sendOver(connection, request, allowedNanos, onAnswer);
+              }
+            },
             () -> fleet.world().after(0, onLost));
+  }
+
+  private static boolean isBeforeLoss(Answer answer) {
+    return answer instanceof Answer.Invalid invalid && invalid.isBeforeLoss();
   }
 
   private void record(Answer answer) {
@@ -177,7 +192,7 @@ public final class Submission {
   }
 
   private boolean isFinal(Answer answer) {
-    if (answer.equals(Answer.Invalid.BEFORE_LOSS)) {
+    if (isBeforeLoss(answer)) {
       return false;
     }
     if (answer instanceof Answer.Invalid invalid) {

@@ -12,20 +12,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Request;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.Ops;
 
-/** Shows the known wrong answers to edits. Only each test's last check may fail. */
-final class OpenWrongAnswersTest extends NorthScenario {
+/** Tests a late copy of an edit without {@code at}, through the stamps of real connections. */
+final class UndatedCopyTest extends NorthScenario {
   private static final String AURORA = book("aurora", "B1", 0, 10);
 
   @Test
-  @ExpectedToFail(
-      value = "a copy without a time looks new once its outcome is forgotten",
-      withExceptions = Violation.class)
   void anEditWithoutATimeIsAppliedOnceHoweverLateItIsResent() {
     beginWithNorthOn(3, A, B, C);
     Request.Edit edit = edit(1, AURORA + "," + Ops.cancel("aurora"), "north");
