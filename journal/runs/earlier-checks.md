@@ -61,7 +61,7 @@ On starved cores, servers refused a working board's edits for spells of up to 17
 | `./tessera torture --seconds 1800 --rate 2000`, at `f101b61` | 613 faults; all 28 checks passed. |
 | `./tessera torture load` on five separate machines at 1,500 edits/s, at `d26457c` | All five lost power at once five times, once during a partition, and one more alone. Every check that was exercised passed. |
 | The same with `fsync` made to do nothing, and one power loss | 14 checks failed, including those for lost edits. This shows that the test can fail. |
-| [An hour at 40,000 edits/s](../../docs/soak.md) on nine separate machines, at `d81ff28` | 51 faults, then all lost power. No answer was wrong and no edit was lost. Restarts were too slow, so the check `REFUSALS_END` failed. |
+| [An hour at 40,000 edits/s](an-hour-under-faults.md) on nine separate machines, at `d81ff28` | 51 faults, then all lost power. No answer was wrong and no edit was lost. Restarts were too slow, so the check `REFUSALS_END` failed. |
 
 How often the 100,000 seeds reached the rare paths, at `6e051e1`:
 

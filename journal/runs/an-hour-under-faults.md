@@ -12,13 +12,13 @@ and the p99 level off. Then all servers restart, and take edits again within 30 
 | The p99 levels off | **in part** | It does not drift, but after six of the faults some edits waited 12 to 35 s. |
 | Edits within 30 s of a restart of all | **missed** | The first after 33 s, and the full rate after 47 s. |
 
-![Waits, memory, disk and connections over the hour; faults are shaded](images/soak.svg)
+![Waits, memory, disk and connections over the hour; faults are shaded](../images/soak.svg)
 
 ## How it was run
 
 Nine servers with 4 cores and 16 GiB each, four load machines with 3 cores, and one core for the recorder; AMD EPYC, Java 25.
 **The machines are virtual, and their network is tunnelled** through their own cores, with an MTU of 1,500. That took nearly a core
-on each, and the floor for one edit was 14 ms. So the waits here tell of trends, and [performance.md](performance.md) of speed.
+on each, and the floor for one edit was 14 ms. So the waits here tell of trends, and [performance.md](../../docs/performance.md) of speed.
 
 In a rehearsal without faults, at `df84a0c`, the p99 was about 60 ms at 40,000 edits/s and over 100 ms at 60,000. At 75,000 the backlog grew, with the load
 machines nearly out of CPU. Even at 40,000 they had little to spare: the generator's lateness was 11 to 43 ms at p99.
@@ -63,7 +63,7 @@ The generator found no wrong answer. After the last restart each of its 20,000 b
 87,826 replicas had the same hashes, and `verify` agreed. Clients gave up on 949 edits during the hour and 45,351 around the last
 restart, mostly as `overloaded`. The outcome of each was known, and none had been applied.
 
-The recorder's 18 boards kept 27 of [the checks](promises.md), among them all six promises but the one that needs a disk swapped behind a partition
+The recorder's 18 boards kept 27 of [the checks](../../docs/promises.md), among them all six promises but the one that needs a disk swapped behind a partition
 (CATCH_UP). That and eleven others were not exercised: MAJORITY_WORKS, and those that need an operator's commands or a dead directory.
 
 **REFUSALS_END was broken**, 306 times. A server has 8 s from when it listens again. It listens within 3 s of its start,
