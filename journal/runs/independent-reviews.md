@@ -48,7 +48,7 @@ The last eight commits were reviewed by reading alone, and the cases that their 
 
 ## What the torture runs found
 
-[The first run](../../docs/torture.md#the-latest-run) at `2a5a43b0` broke two checks. In both cases a server was refusing edits because its peers had complained that it lagged.
+[The first run](torture-runs-with-49-checks.md) at `2a5a43b0` broke two checks. In both cases a server was refusing edits because its peers had complained that it lagged.
 
 - **REFUSALS_END.** A server had heavy packet loss just before a partition of 18 s. After the heal, its boards took 1.75 s to recover, and it was then found slow.
   A link kept its loss rate and its pacing through an outage. In a test of one link, 300 kB took 1,220 ms after such a heal, against 8 ms after a clean one.
