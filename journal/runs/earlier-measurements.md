@@ -119,7 +119,7 @@ Below saturation, [the collector's pauses](../experiments/own-cores.md) of 20 to
 **In the latest run, 99 machines held every limit. The one run of 800 machines is of older code.** It carried Harborline's peak and hid one server's failure within 0.7 s,
 but it did not recover in time from a surge, or from a loss of power under load. The changes that followed have not been run at that size.
 
-These runs used [`bench/fleet`](../../docs/bench.md#a-fleet-of-separate-machines): one-core virtual machines in three zones at MTU 1,500, each with Harborline's full load per server,
+These runs used [`bench/fleet`](../../bench/fleet.md): one-core virtual machines in three zones at MTU 1,500, each with Harborline's full load per server,
 `pipelined=1` and the design's watchers. Traffic crossed software tunnels that take a quarter or more of each core, and the machines differ in speed by up to a factor of two.
 Each column is one run, on a different set of machines. No run gave a wrong answer.
 

@@ -15,7 +15,7 @@ Each question was written down before its run.
 
 ## The runs
 
-Each column is one run of [`bench/fleet`](../../docs/bench.md#a-fleet-of-separate-machines), on other machines. A small program on each server also read its metrics and `/proc` every 5 s.
+Each column is one run of [`bench/fleet`](../../bench/fleet.md), on other machines. A small program on each server also read its metrics and `/proc` every 5 s.
 The servers that died or paused each led one of the four busiest boards. A zone that was cut off still reached the clients. After a loss of power we removed the boot marks, which the platform's fault keeps.
 No run gave a wrong answer or left an edit unconfirmed, and in these three the final state of every board matched.
 
