@@ -106,3 +106,32 @@ In that scene its neighbours and clients are thus enough to keep it down, so **w
 | the same, with gaps of up to a third of the round trip | 7,041 | 6,453 | 6,024 | 6,975 | 6,369 | 6,572 |
 
 Undoing `81bf920e` or `df672a2e` changed nothing. Undoing `13790cd8` passes the test, as do the longer gaps, but neither gains more than the seeds differ. So neither was kept, and the test is expected to fail until the cause is found. The client's changes have not been tried.
+
+## 99 and 468 servers side by side
+
+Each size ran once. Misses are in bold.
+
+| | must hold | 99 servers, `6ce956f9` | 468 servers, `42d141dc` |
+| --- | --- | --- | --- |
+| edits a second; boards | | 18,560; 2,475 | 87,750; 11,700 |
+| time that the hypervisor withheld: mean and worst server | | 5%, 19% | 9%, 59% |
+| all ready after a simultaneous start | 60 s | 25 s | 32 s |
+| all boards made | 120 s | 14 s | 38 s |
+| five calm minutes: p99 of quiet boards, busy boards and moves, ms | 50, 75, 150 | **55, 78, 173** | **93, 96, 183** |
+| calm: views installed; datagrams per edit | 0; 6 | **197**; 5.6 | **2,457**; 5.7 |
+| one server loses power; pauses for 3 s: longest wait in the fleet | 1 s | 0.85; 0.83 s | **2.4; 1.1 s** |
+| 1% of packets are lost: views | 0 | 0 | **271** |
+| a zone is cut off; is healed: longest wait | 3 s | 1.5; 2.7 s | **4.3; 5.8 s** |
+| a server restarts while that zone is away: boards that need an operator | 0 | 0 | 0 |
+| its backlog is gone after | before the zone returns | **45 s, of 38** | **49 s, of 40** |
+| three times the load for 30 s: share of the best rate | 80% | 99% | 99% |
+| the p99 from 10 s after that, ms | 50, 75, 150 | **60, 80, 189** | **65**, 69, **158** |
+| all lose power: the backlog is gone after | 60 s | 36 s | **150 s** |
+
+The hosts decide much of this. Among the 468, some machine stood still for over 200 ms about every two seconds, so even the calm had waits of 2 s. On quieter hosts, 99 servers had a calm p99 of 29, 43 and 85 ms.
+After the loss of power, a few slow machines received more datagrams than they could read, and took up to two minutes to rejoin. Their boards of three waited for them.
+
+[Much older code](earlier-measurements.md#on-separate-one-core-machines) carried 150,000 edits a second there, but did not recover from a surge or a loss of power while the load lasted.
+
+In [the simulator](../../docs/testing.md#one-core-machines), an earlier version with 3,200 one-core servers was ready in 35 s, and carried 486,000 edits a second for two seconds with no view change.
+Its latencies are not predictions. [The journal](earlier-measurements.md#800-and-3200-simulated-one-core-machines) has the commands.
