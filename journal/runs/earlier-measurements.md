@@ -72,7 +72,7 @@ The limit took 0.74 ms at the median for one edit at a time (`bench/limit/run lo
 
 ```sh
 bench/curve --seconds 5 --launcher BASELINE/tessera
-./tessera bench plot --out docs/images/p99-against-load.svg docs/p99-against-load.csv
+./tessera bench plot --out journal/images/earlier-p99.svg journal/images/earlier-p99.csv
 ```
 
 ### Before and after the work on the data path
