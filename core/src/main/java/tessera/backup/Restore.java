@@ -123,7 +123,13 @@ public final class Restore {
   public static Rehearsal rehearse(BackupArchive archive) {
     var heapBytes = new TreeMap<String, Integer>();
     for (BackupManifest.Entry board : archive.manifest().boards()) {
-      heapBytes.put(board.spec().name(), archive.rehearse(board));
+      try {
+        heapBytes.put(board.spec().name(), archive.rehearse(board));
+      } catch (BackupException e) {
+        throw new BackupException(
+            "%s. `tessera restore --without %s` leaves that board out"
+                .formatted(e.getMessage(), board.spec().name()));
+      }
       archive
           .manifest()
           .historyOf(board.spec().name())

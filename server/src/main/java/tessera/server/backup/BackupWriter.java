@@ -90,10 +90,12 @@ public final class BackupWriter implements Closeable {
 
   /**
    * Completes the draft on the disk, and reads it back. The header comes last, because its version
-   * depends on the records.
+   * depends on the records. A further call supersedes the manifest.
    */
   public BackupFile finish(BackupManifest manifest) throws IOException {
     isIncomplete = !manifest.missing().isEmpty();
+    out.flush();
+    channel.truncate(end); // Drops the digest of an earlier call.
     append(manifest.toBytes());
     out.flush();
     channel.position(0);

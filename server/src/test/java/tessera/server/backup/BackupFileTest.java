@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,30 @@ class BackupFileTest {
       assertThat(APP.restore(saved).toJson()).isEqualTo(STATE);
       assertThatThrownBy(() -> Restore.rehearse(file.archive(List.of(new JsonApp()))))
           .hasMessageContaining("needs the app json@1");
+    }
+  }
+
+  @Test
+  void aBoardThatFailsItsCheckLeavesABackupOfTheOthers(@TempDir Path dir) throws IOException {
+    try (var writer = new BackupWriter(dir.resolve("backup"))) {
+      var all =
+          new BackupManifest(
+              List.of(
+                  append(writer, "doc", APP, STATE, HASH),
+                  append(writer, "spoilt", APP, STATE, new StateHash(1, 2))));
+      try (BackupFile draft = writer.finish(all)) {
+        assertThatThrownBy(() -> Restore.rehearse(draft.archive(List.of(APP))))
+            .hasMessageContaining("--without spoilt");
+      }
+
+      writer.finish(all.lacking(Map.of("spoilt", "it has another hash"))).close();
+      writer.publish();
+    }
+
+    try (BackupFile file = BackupFile.open(dir.resolve("backup.incomplete"))) {
+      BackupArchive archive = file.archive(List.of(APP));
+      assertThat(archive.manifest().missing()).containsOnlyKeys("spoilt");
+      assertThat(Restore.rehearse(archive).heapBytes()).containsOnlyKeys("doc");
     }
   }
 
@@ -175,16 +200,19 @@ class BackupFileTest {
   }
 
   private static Path write(Path dir, App app, byte[] state, StateHash hash) throws IOException {
-    byte[] copy = ArchiveRecords.ofCopy(new Event.Snapshot("doc", 7, hash, 1, state, List.of()));
-    var spec = new BoardSpec("doc", app.name(), 3, "", List.of(), "");
     Path path = dir.resolve("backup");
     try (var writer = new BackupWriter(path)) {
-      var entry =
-          new BackupManifest.Entry(
-              spec, 7, new DedupWatermarks(0, List.of(), List.of()), List.of(writer.append(copy)));
-      writer.finish(new BackupManifest(List.of(entry))).close();
+      writer.finish(new BackupManifest(List.of(append(writer, "doc", app, state, hash)))).close();
       writer.publish();
     }
     return path;
+  }
+
+  private static BackupManifest.Entry append(
+      BackupWriter writer, String board, App app, byte[] state, StateHash hash) {
+    byte[] copy = ArchiveRecords.ofCopy(new Event.Snapshot(board, 7, hash, 1, state, List.of()));
+    var spec = new BoardSpec(board, app.name(), 3, "", List.of(), "");
+    return new BackupManifest.Entry(
+        spec, 7, new DedupWatermarks(0, List.of(), List.of()), List.of(writer.append(copy)));
   }
 }
