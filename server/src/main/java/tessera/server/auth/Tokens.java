@@ -118,10 +118,15 @@ public final class Tokens {
     fleetTime = new Reading(millis, System.nanoTime());
   }
 
-  /** Goes by the fleet's time if that is later, or a slow clock would accept expired tokens. */
   public boolean hasExpired(Rights rights, long nowMillis) {
+    return millisLeft(rights, nowMillis) <= 0;
+  }
+
+  /** Goes by the fleet's time if that is later, or a slow clock would accept expired tokens. */
+  public long millisLeft(Rights rights, long nowMillis) {
     Reading fleet = fleetTime;
-    return rights.hasExpired(fleet == null ? nowMillis : Math.max(nowMillis, fleet.millisNow()));
+    return rights.expiresAtMillis()
+        - (fleet == null ? nowMillis : Math.max(nowMillis, fleet.millisNow()));
   }
 
   /** The listener is called, on any thread, when tokens that were valid may no longer be. */

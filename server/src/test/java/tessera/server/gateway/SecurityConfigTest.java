@@ -205,6 +205,20 @@ final class SecurityConfigTest {
   }
 
   @Test
+  void aSlowClockDoesNotProlongASocket() throws Exception {
+    var planner = server.planner(FakeServer.DAY_MILLIS);
+    server.tokens.onFleetTime(System.currentTimeMillis() + FakeServer.DAY_MILLIS - 8_000);
+    try (var socket = Socket.to(planner)) {
+      socket.ask(WATCH);
+
+      // Only the deadline that was set at the hello can close it now, and no periodic check.
+      server.tokens.onFleetTime(0);
+
+      assertThat(socket.awaitClose()).contains("expired");
+    }
+  }
+
+  @Test
   void aFrameFullOfGuessesEndsTheConnection() throws Exception {
     try (var socket = new Socket(server.port())) {
       socket.send("[" + (hello("a.b.c") + ",").repeat(1000) + hello(planner.token()) + "]");

@@ -215,7 +215,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     sender.onAuthenticated();
     Rights rights = renewed.rights();
     deadline.cancel(false);
-    closeAtExpiry(rights, rights.expiresAtMillis() - nowMillis);
+    closeAtExpiry(rights, securityConfig.tokens().millisLeft(rights, nowMillis));
     sender.ok(
         ref,
         json ->
