@@ -73,6 +73,8 @@ final class BackupRoutingTest {
   void aServerDoesNotAnswerForAnotherWhoseAddressItHasTaken() throws Exception {
     for (String route : List.of("/v1/replicas", "/v1/audit")) {
       assertThat(server.admin().get(route + "?cluster=c1&server=s2").code()).isEqualTo(503);
+      assertThat(server.admin().get(route + "?server=s2").code()).isEqualTo(503);
+      assertThat(server.admin().get(route + "?server=s1").code()).isEqualTo(200);
       assertThat(server.admin().get(route + "?cluster=c1&server=s1").code()).isEqualTo(200);
     }
   }

@@ -55,6 +55,28 @@ final class UnknownFieldsTest {
     assertThat(server.recorded).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          POST | /v1/edits        | {'client':'c','n':1,'boards':{'north':[]},'boards':{'south':[]}}
+          POST | /v1/edits        | {'client':'c','n':1,'boards':{'north':[]},'era':{'north':'0@1','north':'0@2'}}
+          POST | /v1/edits        | {'client':'c','n':3,'boards':{'north':[]},'retries':[{'client':'c','n':1,'n':2}]}
+          POST | /v1/accept-loss  | {'servers':['s2'],'confirm':false,'confirm':true}
+          PUT  | /v1/boards/north | {'app':'json','retainDays':365,'retainDays':1}
+          PUT  | /v1/boards/north | {'app':'json','init':{'calls':{'a':1,'a':2}}}
+          """)
+  void neitherOfTwoValuesOfOneNameIsDropped(String method, String path, String body)
+      throws Exception {
+    Http.Response response = admin.send(method, path, body);
+
+    assertThat(response.field("reason")).isEqualTo("malformed");
+    assertThat(response.field("message")).contains("twice");
+    assertThat(server.requests).isEmpty();
+  }
+
   @Test
   void everyRouteButTheProbesAndTheFrontPageRefusesAnUnknownParameter() throws Exception {
     for (HttpRoutes.Route route : HttpRoutes.ROUTES) {

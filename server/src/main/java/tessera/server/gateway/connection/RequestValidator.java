@@ -23,6 +23,7 @@ import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.NameSyntax;
 import tessera.server.gateway.json.RequestDeniedException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -53,6 +54,7 @@ public record RequestValidator(Rights rights) {
       JsonMapper.builder()
           .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 
   public static RequestValidator of(Tokens tokens, String token) {
@@ -319,7 +321,8 @@ public record RequestValidator(Rights rights) {
     try {
       return SORTER.writeValueAsBytes(SORTER.readValue(json, Object.class));
     } catch (JacksonException | NumberFormatException e) {
-      throw malformed("\"init\" holds a number or a string that cannot be represented");
+      throw malformed(
+          "\"init\" has a name twice in one object, or a number or a string that cannot be represented");
     }
   }
 

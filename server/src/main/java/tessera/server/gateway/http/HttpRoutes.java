@@ -466,24 +466,25 @@ public final class HttpRoutes {
 
     /**
      * Refuses a request whose {@code cluster} parameter names another cluster, or whose {@code
-     * server} parameter then names another server. A listed address may by now be another's, whose
+     * server} parameter names another server. A listed address may by now be another's, whose
      * answers would pass for those of the listed server.
      */
     private void inNamedCluster(Function<Reply, FullHttpResponse> show, Runnable serve) {
       message();
       List<String> wanted = query.get("cluster");
-      if (wanted == null) {
+      List<String> named = query.get("server");
+      if (wanted == null && named == null) {
         serve.run();
         return;
       }
-      List<String> named = query.get("server");
       String why = named == null ? "this server is not of that cluster" : "this is another server";
       var refusal = new Answer.Refused(Answer.Refused.Reason.CATCHING_UP, why, 100);
       charged(
           charge ->
               bridge.ask(
                   service ->
-                      wanted.equals(List.of(Long.toHexString(service.cluster())))
+                      (wanted == null
+                              || wanted.equals(List.of(Long.toHexString(service.cluster()))))
                           && (named == null || named.equals(List.of(service.name().name()))),
                   charge,
                   isMeant -> {

@@ -88,6 +88,9 @@ public final class RequestJsonReader {
         skipUnknown(name);
       } else if (json.peek() == 'n' && !name.equals("init")) {
         skip(); // Null means "omitted", but for "init" it is a valid document.
+      } else if ((message.givenFields & bit) != 0) {
+        skip();
+        repeated(name);
       } else {
         message.givenFields |= bit;
         readField(name);
@@ -174,8 +177,10 @@ public final class RequestJsonReader {
     for (boolean more = json.enter(); more; more = json.hasMore('}')) {
       String board = json.name();
       EraMark mark = era();
-      if (mark != null && json.offset() - messageStart <= ClientRequest.MAX_BYTES) {
-        eras.put(board, mark);
+      if (mark != null
+          && json.offset() - messageStart <= ClientRequest.MAX_BYTES
+          && eras.put(board, mark) != null) {
+        repeated("era." + board);
       }
     }
     return eras;
@@ -219,6 +224,9 @@ public final class RequestJsonReader {
     long n = ClientRequest.ABSENT;
     for (boolean more = json.enter(); more; more = json.hasMore('}')) {
       String name = json.name();
+      if (name.equals("client") ? client != null : name.equals("n") && n != ClientRequest.ABSENT) {
+        repeated("retries." + name);
+      }
       switch (name) {
         case "client" -> client = string(name);
         case "n" -> n = count(name);
@@ -312,6 +320,11 @@ public final class RequestJsonReader {
 
   private void mistyped(String name, String kind) {
     flaw("\"" + name + "\" must be " + kind);
+  }
+
+  /** Whichever of the two values were taken, the other would be dropped in silence. */
+  private void repeated(String name) {
+    flaw(RequestDeniedException.quote(name) + " is given twice");
   }
 
   private void flaw(String advice) {
