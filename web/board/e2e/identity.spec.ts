@@ -2,7 +2,16 @@
 
 import { expect } from "@playwright/test";
 import { expectAccessible } from "./axe.ts";
-import { createBoard, createQuay, edit, expectCall, hour, moveCall, read } from "./cluster.ts";
+import {
+  createBoard,
+  createQuay,
+  edit,
+  expectCall,
+  hour,
+  moveCall,
+  read,
+  SERVERS,
+} from "./cluster.ts";
 import { test } from "./planner.ts";
 import { SocketProxy } from "./socket-proxy.ts";
 
@@ -119,6 +128,60 @@ test("nor does a note that is rejected after a reload", async ({ open }) => {
   await expect(ada.page.locator(".banners")).not.toContainText("Tern");
   await ada.select("Tern");
   await expect(ada.form.getByLabel("Note")).toHaveValue("");
+});
+
+for (const isReplaced of [false, true]) {
+  test(`a note behind a drag that is rejected after a reload ${isReplaced ? "stays off another ship" : "comes back"}`, async ({
+    open,
+  }) => {
+    const board = await createQuay(`behind-${isReplaced}`);
+    const proxy = new SocketProxy();
+    const ada = await open("ada", [board], { prepare: proxy.prepare });
+    proxy.delayEdits();
+    await ada.shift("Aurora", 3);
+    await ada.select("Aurora");
+    await ada.form.getByLabel("Note").fill("Dangerous goods");
+    await ada.button("Save").click();
+
+    await ada.reloadWith(2, proxy, () =>
+      edit(
+        board,
+        isReplaced
+          ? [
+              { op: "cancel", id: "a" },
+              { op: "book", call: TERN },
+            ]
+          : [{ op: "amend", id: "a", set: { berth: "B3" } }],
+        "ben",
+      ),
+    );
+
+    await expect(ada.page.locator(".banners")).toContainText("Dangerous goods");
+    await expect(ada.page.locator(".banners")).not.toContainText("Tern");
+    await ada.select(isReplaced ? "Tern" : "Aurora");
+    await expect(ada.form.getByLabel("Note")).toHaveValue(isReplaced ? "" : "Dangerous goods");
+  });
+}
+
+test("the page asks about a ship that is renamed in edits which it has missed", async ({
+  open,
+}) => {
+  const board = await createQuay("renamed-unseen");
+  const proxy = new SocketProxy();
+  const ada = await open("ada", [board], { prepare: proxy.prepare });
+  await ada.select("Aurora");
+  await ada.form.getByLabel("Note").fill("Two tugs");
+
+  proxy.cutAll();
+  await edit(board, [{ op: "amend", id: "a", set: { vessel: "Aurora II" } }], "ben");
+  for (let i = 0; i < 210; i++)
+    await edit(board, [{ op: "amend", id: "p", set: { note: `${i}` } }]);
+  proxy.reachable = SERVERS;
+
+  await expect(ada.form).toContainText("This call has been changed or replaced");
+  await ada.button("Continue with Aurora II on Renamed Unseen").click();
+  await ada.button("Save").click();
+  await expectCall(board, "a", { vessel: "Aurora II", note: "Two tugs" });
 });
 
 test("the selection follows a move through its undo and redo", async ({ open }) => {

@@ -19,13 +19,20 @@ export function Gone({ draft, editor }: { draft: Draft; editor: Editor }) {
       .map((call) => ({ board, call })),
   );
   const others = removal === "unseen" ? [] : (removal?.with ?? []);
+  const mayBeThere = removal === "unseen" && candidates.length > 0;
   return (
     <section className="notice warn clash" aria-label="Gone">
       <span>
-        <b>This call has left {titleOf(draft.board)}.</b>{" "}
+        <b>
+          {mayBeThere
+            ? "This call has been changed or replaced."
+            : `This call has left ${titleOf(draft.board)}.`}
+        </b>{" "}
         {others.length > 0
           ? `Look for it on ${others.map(titleOf).join(" or ")}.`
-          : "It has been cancelled, moved or replaced."}{" "}
+          : mayBeThere
+            ? "The page has missed the edits that tell which."
+            : "It has been cancelled, moved or replaced."}{" "}
         Your typing is kept until you discard it.
       </span>
       <div>

@@ -184,6 +184,13 @@ describe("when a call is cancelled and its id is booked again", () => {
     expect(other?.call.id).not.toBe("a");
     expect(same).toMatchObject({ isGone: false, call: { id: "a", note: "Mine" } });
   });
+
+  test.each(Object.entries(ways))("%s, the typing stays off a later visit", (_, after) => {
+    const board = new Board();
+    const call = { id: "a", vessel: "Aurora", berth: "B1", start: 900_000, end: 900_009 };
+    const draft = after(board.typing({ note: "Mine" }), board, { op: "book", call });
+    expect(draft).toMatchObject({ isGone: true, call: { note: "Mine" } });
+  });
 });
 
 test("changes to other parts of the call are taken in without a clash", () => {

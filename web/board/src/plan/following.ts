@@ -60,7 +60,7 @@ function removalOf(draft: Draft, view: Seen, stored: Call | undefined): Draft["r
   const cancelling = edits.findLast(({ ops }) =>
     ops.some((op) => op.op === "cancel" && op.id === draft.base.id),
   );
-  const mayBeMissed = hasGap && stored?.vessel !== draft.base.vessel;
+  const mayBeMissed = hasGap && !(stored && isSameStay(draft.base, stored));
   // Once the call is gone, a further cancellation is that of another ship.
   const known = draft.isGone ? (draft.removal ?? cancelling) : (cancelling ?? draft.removal);
   return known ?? (mayBeMissed ? "unseen" : undefined);

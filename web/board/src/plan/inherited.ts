@@ -22,6 +22,9 @@ export interface Recovered {
 
 const recoveries = new WeakMap<Edit, Promise<Recovered | undefined>>();
 
+/** Whether the call that a failed edit amends still has its id, by the edit's own id. */
+const keptIds = new WeakMap<Client, Map<number, Promise<boolean>>>();
+
 /** Resolves with undefined if the edit is confirmed. All callers get the same answer. */
 export function recover(client: Client, edit: Edit): Promise<Recovered | undefined> {
   const recovery = recoveries.get(edit) ?? recoverOnce(client, edit);
@@ -35,9 +38,13 @@ async function recoverOnce(client: Client, edit: Edit): Promise<Recovered | unde
   const form = takeSentForm(edit);
   if (outcome.status === "confirmed" || part === undefined) return undefined;
   const board = client.open(part.board, berthPlan);
-  const view = await board.ready().catch(() => undefined);
-  const [plan, ops] = [view?.state, part.ops as readonly PlanOp[]];
-  const isOwn = await keepsItsId(board, ops[0]);
+  const ops = part.ops as readonly PlanOp[];
+  const ready = board.ready().catch(() => undefined);
+  const earlier = keptIds.get(client) ?? new Map<number, Promise<boolean>>();
+  const kept = ready.then(() => keepsItsId(board, ops[0], earlier));
+  if (ops[0]?.op === "amend") keptIds.set(client, earlier.set(edit.id, kept));
+  const [view, isOwn] = [await ready, await kept];
+  const plan = view?.state;
   board.close();
 
   const names = namesIn(isOwn ? plan : undefined);
@@ -55,13 +62,19 @@ async function recoverOnce(client: Client, edit: Edit): Promise<Recovered | unde
   };
 }
 
-/** Returns false if the history shows that the call which is amended has left its id to another. */
-async function keepsItsId(board: PlanBoard, op: PlanOp | undefined): Promise<boolean> {
+/** Returns false unless the history shows that the call which is amended has kept its id. */
+async function keepsItsId(
+  board: PlanBoard,
+  op: PlanOp | undefined,
+  earlier: ReadonlyMap<number, Promise<boolean>>,
+): Promise<boolean> {
   if (op?.op !== "amend" || op.ifVersion === undefined) return true;
+  // A version that is still provisional names an earlier edit of the call, which has failed too.
+  if (op.ifVersion < 0) return (await earlier.get(-op.ifVersion)) ?? false;
   const through = board.current().state.calls.get(op.id)?.version ?? 0;
-  for (let after = op.ifVersion; after >= 0 && after < through; ) {
-    const page = await board.history(after).catch(() => []);
-    if (page.some(({ ops }) => ops.some((it) => it.op === "cancel" && it.id === op.id)))
+  for (let after = op.ifVersion; after < through; ) {
+    const page = await board.history(after).catch(() => undefined);
+    if (!page || page.some(({ ops }) => ops.some((it) => it.op === "cancel" && it.id === op.id)))
       return false;
     after = page.at(-1)?.seq ?? through;
   }
