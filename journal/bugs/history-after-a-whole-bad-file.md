@@ -21,6 +21,10 @@ Kept copies from an image had the same gap. Such a copy was also dated at the st
 | Derive the id from the replica's identity. | The ledger also says which entries are wrong or of a former life. |
 | **Open the old history beside the new one** (`FoundHistories`, `FormerHistories`). | The existing copier takes from it the edits that no peer has, in the same era. A kept copy gets it as its own. |
 
+The first version lost a race on one seed in twelve. Edits that only the image's log held are taken back where the first survey misses them, but a survey looks for nothing in a stream whose end is unknown. If a kept copy learned its end during that survey, nothing counted as missing, and those edits were dropped.
+
 ## What is left
 
-A kept copy from an image gets no history if its board has gone on with that very history, because only the replica's own ledger was damaged. The earlier edits are then in the board's history.
+A kept copy from an image gets no history if its board has gone on with that very history, because only the replica's own ledger was damaged. The edits up to the survivor's last are then in the board's history. Those between that and the copy's checkpoint are in neither, because the new era has replaced them; the copy's state has their effects. Scattered bad sectors cost 4 of 80 edits in one simulated run.
+
+To end that, a survivor with an image would have to begin a new history at `accept-loss`, and copy into it from the old one across eras. That has not been tried.

@@ -57,6 +57,9 @@ public final class ArchiveStream {
   /** Whether the owner has said which ordinal is the last. */
   private boolean isLastKnown;
 
+  /** The end that the owner has first given, if the latest survey had begun by then; or else 0. */
+  private long unsurveyedThrough;
+
   private Ranges lost = Ranges.NONE;
   private long elsewhereThrough;
   private boolean isChecked = true;
@@ -129,6 +132,7 @@ public final class ArchiveStream {
 
   /** Says which ordinal is the last, when the owner's state has been replaced. */
   public void endAt(long ordinal) {
+    unsurveyedThrough = isLastKnown ? Math.min(unsurveyedThrough, ordinal) : ordinal;
     markReplaced(Ranges.of(ordinal, last));
     setLast(ordinal);
     change(() -> ceaseToMiss(Ranges.of(Math.max(ordinal, elsewhereThrough), Long.MAX_VALUE)));
@@ -401,6 +405,7 @@ public final class ArchiveStream {
   Survey.Item toSurvey(Ranges buffered) {
     Ranges expected = existing().minus(declared).minus(buffered);
     arrivedDuringSurvey = Ranges.NONE;
+    unsurveyedThrough = 0;
     Retention retention = owner.retention();
     long outlived = ages.outlivedThrough(retention, archive.runningTime().millis());
     return new Survey.Item(
@@ -441,8 +446,9 @@ public final class ArchiveStream {
 
   /** Takes those entries of an image of the log that no pack has, and that nothing has replaced. */
   void takeBack(WriteBuffer found) {
-    // A survey looks for no entries of a stream whose owner has yet to say where it ends.
-    Ranges unseen = isLastKnown ? unfound : Ranges.of(floor, Long.MAX_VALUE);
+    // A survey looks for no entries of a stream whose owner had yet to say where it ends.
+    Ranges unseen =
+        unfound.plus(Ranges.of(floor, isLastKnown ? unsurveyedThrough : Long.MAX_VALUE));
     Ranges lacking = unseen.minus(supplied).minus(declared).minus(replaced);
     supply(found.entriesOf(id).stream().filter(it -> lacking.contains(it.ordinal())).toList());
   }
