@@ -129,14 +129,9 @@ final class RemoteOptions {
       throws InterruptedException {
     String cluster;
     try {
-      cluster =
-          new AdminClient(url(), token(), Duration.ZERO, obstacle -> {})
-              .send("GET", "/v1/cluster", "")
-              .body()
-              .path("id")
-              .asString();
+      cluster = get("/v1/cluster").path("id").asString();
     } catch (StartupException e) {
-      cluster = ""; // The request itself will wait for the server, or report what is wrong.
+      cluster = ""; // The request itself may yet succeed, or reports what is wrong.
     }
     rescueRecord =
         new RescueRecords(cluster, System.getenv())

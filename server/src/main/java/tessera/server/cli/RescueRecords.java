@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import tessera.base.ClusterId;
 import tessera.server.audit.AuditEntry;
 import tools.jackson.core.JacksonException;
@@ -28,16 +30,35 @@ final class RescueRecords {
   /** Stands in place of the server's name. */
   private static final String HERE = "(this machine)";
 
-  private final Path folder;
+  private final int lineage;
+  private final Map<String, String> environment;
 
   /** Takes the id of a cluster. Its records stay together across recoveries, which change that. */
   RescueRecords(String clusterId, Map<String, String> environment) {
-    String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
-    String state = environment.getOrDefault("XDG_STATE_HOME", "");
     long id = clusterId.matches("[0-9a-f]{1,16}") ? Long.parseUnsignedLong(clusterId, 16) : 0;
-    this.folder =
-        (state.isBlank() ? Path.of(home, ".local", "state") : Path.of(state))
-            .resolve(Path.of("tessera", "audit", Integer.toHexString(ClusterId.lineageOf(id))));
+    this.lineage = ClusterId.lineageOf(id);
+    this.environment = environment;
+  }
+
+  /** A relative path would leave records wherever a command happens to run. */
+  private Path folder() throws IOException {
+    String state =
+        Stream.of(
+                environment.getOrDefault("XDG_STATE_HOME", ""),
+                stateIn(environment.getOrDefault("HOME", "")),
+                stateIn(System.getProperty("user.home", "")))
+            .filter(path -> path.startsWith("/"))
+            .findFirst()
+            .orElseThrow(() -> new NoSuchFileException("this user has no home folder"));
+    try {
+      return Path.of(state, "tessera", "audit", Integer.toHexString(lineage));
+    } catch (InvalidPathException e) {
+      throw new IOException("the locale cannot spell " + state, e);
+    }
+  }
+
+  private static String stateIn(String home) {
+    return home.isEmpty() ? "" : home + "/.local/state";
   }
 
   /** Syncs a record, and returns its id. A failure only warns, since the rescue is more urgent. */
@@ -55,6 +76,7 @@ final class RescueRecords {
             AuditEntry.REQUESTED,
             id);
     try {
+      Path folder = folder();
       Files.createDirectories(folder);
       try (var file = FileChannel.open(folder.resolve(id + ".json"), CREATE_NEW, WRITE);
           var names = FileChannel.open(folder)) {
@@ -72,7 +94,7 @@ final class RescueRecords {
 
   List<AuditEntry> all() {
     var entries = new ArrayList<AuditEntry>();
-    try (var files = Files.newDirectoryStream(folder, "*.json")) {
+    try (var files = Files.newDirectoryStream(folder(), "*.json")) {
       for (Path file : files) {
         try {
           entries.add(
