@@ -70,7 +70,10 @@ final class DepartureReport {
     }
     return isCleared() || isSilent() || keptCopies() > 0
         ? Optional.empty()
-        : Optional.of(name + " has yet to hear of this, or some board's servers do not answer");
+        : Optional.of(
+            name
+                + " has yet to hear of this or to pass on its audit records (see its log),"
+                + " or some board's servers do not answer");
   }
 
   /** A server of format 11 clears nobody. Its word that this one is up and empty must do. */
