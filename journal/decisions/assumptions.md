@@ -30,6 +30,7 @@ Most have one form. Two runs give a server the same disk and the same messages, 
 | A program never gives two sides the same era. | Sides that cannot talk share no counter, and the library has no directory. It is the caller's contract. The library could still report such a meeting, and does not. | `EraStartTest.twoSidesThatAProgramGivesOneEraDoNotMixUntilOneIsGivenTheNext` |
 | A device does not hide its write unit. | [For any padding, a larger hidden unit exists](torn-sectors.md#limits). | `StorageLimitsTest` |
 | No other program destroys every copy. | The disks are then the same whatever the edits, the history or the records were. | `StorageLimitsTest`, `DestroyedCopiesTest`, `ReplicatedAuditLogTest` |
+| The sender of a rescue keeps a record. | [A sole survivor must act](records-of-rescues.md#what-is-left), and has no second disk. | `ReplicatedAuditLogTest` |
 | Memory does not change by itself. | [A bit can flip after the last check](users-states-check-themselves.md#what-is-assumed). | `FlippedBitTest` |
 | Clocks are roughly right. | [With enough clients, two runs leave the same bounded summary](../bugs/expired-after-wrong-clocks.md#what-is-left), and one edit is a copy in the first and new in the second. The week and the 65,536 names are choices, but some limit is not. [Only time or chance](no-seq-means-two-edits.md#what-is-left) separates the numbers of sides that cannot talk. | `ForgettingTest.suchRefusalsHaveNoEffectAndEndOnceRealTimeHasPassedTheNamelessClients` |
 | A server gets processor time. | [Only a thread that runs can answer](../bugs/late-answers-in-a-surge.md#what-is-left). One that first runs after the timeout [cannot have confirmed the edit](../bugs/short-timeout-on-a-starved-server.md), and a refusal tells the client more than `unknown`. | `StarvedGatewayTest` |

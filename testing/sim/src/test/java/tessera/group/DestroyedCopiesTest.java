@@ -34,6 +34,25 @@ final class DestroyedCopiesTest extends HistoryScenario {
   }
 
   @Test
+  void oneThatLosesItsLogOnAFullDiskCostsNothingEither() {
+    beginWithALongHistory();
+    var disk = fleet.server(F).disk();
+    disk.setFull(true);
+    confirmManyVia(D, 5); // Their history is in no file of that server yet.
+    fleet.crash(F);
+    List.copyOf(disk.segments()).forEach(disk::lose);
+    fleet.restart(F);
+    fleet.runFor(ofMinutes(1));
+    confirmVia(D);
+
+    disk.setFull(false);
+    recover();
+
+    assertThat(status().lostHistory()).isEmpty();
+    assertThat(wholeCopies()).isEqualTo(3);
+  }
+
+  @Test
   void aHistoryThatIsGoneEverywhereIsReportedAndTheBoardGoesOn() {
     beginWithALongHistory();
     fleet.crash(D, E, F);
