@@ -21,6 +21,11 @@ test("no number of the former era is taken for one of the new", async () => {
   const board = watcher.open("b", berthPlan);
   await board.ready();
   await board.edit(ship("shared", 0)).outcome;
+  await cluster.create("quiet", "berth-plan", { berths: ["B1"] });
+  const quiet = watcher.open("quiet", berthPlan);
+  const closed = writer.open("quiet", berthPlan);
+  await Promise.all([quiet.ready(), closed.ready()]);
+  closed.close();
   await cluster.backUp();
   await board.edit(ship("reused", 1)).outcome;
   await board.edit(ship("lost", 2)).outcome;
@@ -38,4 +43,12 @@ test("no number of the former era is taken for one of the new", async () => {
   expect(await send(cancel("reused", 2))).toMatchObject({ status: "rejected", reason: "changed" });
   expect(await send(cancel("shared", 1))).toMatchObject({ status: "confirmed" });
   expect(await board.edit(cancel("reused", 2)).outcome).toMatchObject({ status: "confirmed" });
+
+  // On this board, neither client had seen anything that the backup lacks.
+  const sendQuiet = (op: unknown) => writer.edit({ board: "quiet", ops: [op] }).outcome;
+  await sendQuiet(ship("first", 0));
+  await sendQuiet(ship("second", 1));
+  await eventually(() => expect(quiet.current()).toMatchObject({ seq: 2, readOnly: false }));
+  expect(await sendQuiet(cancel("first", 1))).toMatchObject({ status: "confirmed" });
+  expect(await quiet.edit(cancel("second", 2)).outcome).toMatchObject({ status: "confirmed" });
 });

@@ -274,6 +274,7 @@ export class Outbox implements Names {
 
   onEraTold(board: string, era: string): void {
     this.#toldEras.set(board, era);
+    this.#seen.onEraTold(board, era);
   }
 
   hasStore(): boolean {

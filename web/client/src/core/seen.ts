@@ -10,6 +10,8 @@ export interface EraMark {
 interface Board {
   seq: number;
   era?: EraMark;
+  /** Whether the board has named another era since, so that new numbers are not of `era`. */
+  hasLeftEra?: boolean;
   /** The `seq` at which the client last asked for the era. */
   askedAt?: number;
 }
@@ -45,10 +47,16 @@ export class Seen {
       // The numbers of an era that the board has left say nothing about the new one.
       if (era?.seq === seen.seq && !isEarlierEra(id, era.id)) seen.seq = 0;
       seen.era = { id, seq };
-    } else if (era && seq > era.seq && (id !== undefined || seq - era.seq < LEAST_JUMP)) {
-      era.seq = seq;
+      seen.hasLeftEra = false;
+    } else if (era && (id !== undefined || (!seen.hasLeftEra && seq - era.seq < LEAST_JUMP))) {
+      era.seq = Math.max(era.seq, seq);
     }
     seen.seq = Math.max(seen.seq, seq);
+  }
+
+  onEraTold(board: string, id: string): void {
+    const seen = this.#boards.get(board);
+    if (seen?.era) seen.hasLeftEra = id !== seen.era.id;
   }
 
   /** Says, once for each jump of `seq`, that the board may be in an era which is not known yet. */

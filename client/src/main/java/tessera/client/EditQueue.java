@@ -140,6 +140,10 @@ final class EditQueue {
       toldEras.clear();
     }
     toldEras.put(board, era);
+    SeenEra shown = seen.markOf(board).era();
+    if (shown != null) {
+      shown.isOver = !shown.id.equals(era);
+    }
   }
 
   long nextTicket() {

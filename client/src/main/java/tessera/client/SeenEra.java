@@ -11,6 +11,9 @@ final class SeenEra {
   final String id;
   long seq;
 
+  /** Whether the board has named another era since, so that new numbers are not this one's. */
+  boolean isOver;
+
   SeenEra(String id, long seq) {
     this.id = id;
     this.seq = seq;

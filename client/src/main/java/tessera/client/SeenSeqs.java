@@ -34,7 +34,7 @@ final class SeenSeqs {
     /** Notes a seq that has come without its era. */
     void raise(long to) {
       seq = Math.max(seq, to);
-      if (era != null && to > era.seq && to - era.seq < SeenEra.LEAST_JUMP) {
+      if (era != null && !era.isOver && to > era.seq && to - era.seq < SeenEra.LEAST_JUMP) {
         era.seq = to;
       }
     }

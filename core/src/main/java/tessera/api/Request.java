@@ -224,7 +224,10 @@ public sealed interface Request
    * Asks whether a {@code seq} that a client has seen in this era can mean another edit now. The
    * answer is {@link Answer.Invalid#OTHER_ERA} if it can, and otherwise {@link Answer.Reached}.
    */
-  record EraCheck(String board, EraId era, long seq) implements Request {}
+  record EraCheck(String board, EraId era, long seq) implements Request {
+    /** The {@code seq} is shared, but the later ones are another era's, and no jump shows that. */
+    public static final Answer OTHER_ERA_FOLLOWS = new Answer.Reached(-1);
+  }
 
   /**
    * A read of several boards, in which every multi-board edit is whole or absent. Each board's copy

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EraId;
 import tessera.api.EraMark;
+import tessera.api.Request;
 import tessera.board.machine.AppRegistry;
 
 /** Keeps a number that a client has seen in another era from matching one of this board's. */
@@ -41,7 +42,12 @@ record EraGuard(Board board, AppRegistry apps) {
   }
 
   private Answer answerTo(EraMark seen) {
-    return isElsewhere(seen) ? Answer.Invalid.OTHER_ERA : new Answer.Reached(board.seq());
+    if (isElsewhere(seen)) {
+      return Answer.Invalid.OTHER_ERA;
+    }
+    return board.machine().eraId().leadsTo(seen.era()) || board.jumps().hasOneAfter(seen.seq())
+        ? new Answer.Reached(board.seq())
+        : Request.EraCheck.OTHER_ERA_FOLLOWS;
   }
 
   /**

@@ -54,8 +54,7 @@ record EraRequests(ClusterInspector inspector, BoardResolver resolver) {
   /** Only a restore can use the numbers of a first era again, so most checks cost nothing. */
   private boolean mayFail(Request.EraCheck check) {
     return inspector.hasFormat(Formats.ERA_IDS)
-        && check.seq() > 0
-        && (inspector.isRestored() || !check.era().equals(EraId.FIRST))
+        && (inspector.isRestored() || (check.seq() > 0 && !check.era().equals(EraId.FIRST)))
         && !KeptCopyName.matches(check.board());
   }
 }

@@ -40,6 +40,12 @@ class ReusedSeqsTest {
         var events = new LinkedBlockingQueue<Event>();
         client.openSession().watch("b", 0, events::add);
         confirm(editor, book("shared", 0));
+        Session idle = client.openSession();
+        idle.read("b").join();
+        assertThat(http.insist("PUT", "/v1/boards/quiet", SETTINGS).code()).isIn(200, 201);
+        var quiet = new LinkedBlockingQueue<Event>();
+        client.openSession().watch("quiet", quiet::add);
+        next(quiet, Event.Snapshot.class);
         run(cluster, "backup", file);
         editor.read("b").join();
         confirm(editor, book("reused", 1));
@@ -68,6 +74,11 @@ class ReusedSeqsTest {
         confirm(editor, cancel("shared", 1));
         editor.read("b").join();
         confirm(editor, cancel("reused", 2));
+
+        // These two had seen nothing that the backup lacks.
+        assertThat(next(quiet, Event.Snapshot.class).seq()).isZero();
+        confirm(idle, book("own", 7));
+        confirm(idle, cancel("own", 5));
       }
       assertThat(http.insist("GET", "/v1/boards/b/history?after=2&era=0", "").code())
           .isEqualTo(410);

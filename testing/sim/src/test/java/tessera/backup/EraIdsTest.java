@@ -25,6 +25,7 @@ import tessera.api.EraId;
 import tessera.api.EraMark;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.base.ServerId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedFleet;
@@ -126,6 +127,46 @@ class EraIdsTest {
         .isEqualTo(new Answer.Edits(List.of()));
     assertThat(ask(new Request.EraCheck("north", seen.era(), SHARED_VERSION)))
         .isInstanceOf(Answer.Reached.class);
+  }
+
+  @Test
+  void aWatcherThatSawOnlyTheSharedPastIsToldThatAnotherEraFollowsWithoutAJump() {
+    EraMark seen = markOf("north");
+    restore(backUp(), KEEP_SEQS);
+
+    for (long after : List.of(0L, seen.seq())) {
+      assertThat(ask(new Request.EraCheck("north", seen.era(), after)))
+          .isEqualTo(Request.EraCheck.OTHER_ERA_FOLLOWS);
+    }
+    assertThat(ask(new Request.EraCheck("north", read("north").era(), seen.seq())))
+        .isEqualTo(new Answer.Reached(seen.seq()));
+    assertThat(ask(new Request.History("north", seen.seq(), 9, seen.era())))
+        .isEqualTo(new Answer.Edits(List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aServerThatSleptThroughALossRejectsNoEditOfTheNewEra(int index) {
+    var servers = new ArrayList<>(List.of(D, E, F));
+    ServerId sleeper = servers.remove(index);
+    fleet.pause(sleeper);
+    fleet.crash(servers.get(0));
+    fleet.runFor(Duration.ofSeconds(10));
+    fleet.ask(new Command.AcceptLoss(List.of(sleeper, servers.get(0)), "north", true), A);
+    fleet.runFor(Duration.ofSeconds(10));
+    long version = confirm("north", null, Ops.book("new", "B1", 2, 3));
+    Request.Part part = part("north", markOf("north"), Ops.ifVersion(version, Ops.cancel("new")));
+    var edit = new Request.Edit("s", "c", 1, fleet.server(A).wallMillis(), 0, List.of(part));
+    assertThat(ask(edit)).isInstanceOf(Answer.Confirmed.class);
+    var answers = new ArrayList<Answer>();
+
+    fleet.network().partition(List.of(sleeper));
+    fleet.resume(sleeper);
+    var connection = fleet.server(sleeper).connect(() -> {});
+    connection.orElseThrow().submitUnseen(edit, 5 * SECONDS, answers::add);
+    fleet.runUntil(() -> !answers.isEmpty());
+
+    assertThat(answers.get(0)).isNotInstanceOf(Answer.Rejected.class);
   }
 
   @Test

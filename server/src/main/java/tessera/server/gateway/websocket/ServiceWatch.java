@@ -76,10 +76,12 @@ final class ServiceWatch implements Consumer<Event> {
         new Request.EraCheck(board, era, after.getAsLong()),
         ERA_CHECK_MILLIS,
         checked -> {
-          if (checked.answer() instanceof Answer.Reached) {
-            begin(service, board, after);
-          } else if (checked.answer().equals(Answer.Invalid.OTHER_ERA)) {
+          // Only a snapshot tells a watcher its era.
+          if (checked.answer().equals(Answer.Invalid.OTHER_ERA)
+              || checked.answer().equals(Request.EraCheck.OTHER_ERA_FOLLOWS)) {
             begin(service, board, OptionalLong.empty());
+          } else if (checked.answer() instanceof Answer.Reached) {
+            begin(service, board, after);
           } else {
             onAnswer(checked);
           }
