@@ -38,7 +38,7 @@ public final class Promises {
         new TrueAnswers(reference),
         new GaplessWatches(reference),
         new OneEditPerSeq(reference),
-        new AgreedTimes(),
+        new AgreedTimes(nanos),
         errors,
         new TimelyAnswers(nanos));
   }
