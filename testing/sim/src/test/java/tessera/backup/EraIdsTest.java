@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.EraId;
@@ -26,6 +27,7 @@ import tessera.api.EraMark;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedFleet;
@@ -167,6 +169,35 @@ class EraIdsTest {
     fleet.runUntil(() -> !answers.isEmpty());
 
     assertThat(answers.get(0)).isNotInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void aLateCopyThatNamesItsEraIsNotAppliedAfterARestore() {
+    Request.Edit rejected = restoreFromBeforeARejection();
+
+    assertThat(ask(rejected.sentIn(EraId.FIRST)))
+        .isEqualTo(Answer.Invalid.beforeEra(read("north").era()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restored board does not know when it lost its outcomes",
+      withExceptions = Violation.class)
+  void norIsOneThatHasOnlyItsTime() {
+    Answer again = ask(restoreFromBeforeARejection());
+
+    Violation.require(
+        !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
+  }
+
+  private Request.Edit restoreFromBeforeARejection() {
+    BackupArchive archive = backUp();
+    confirm("north", null, Ops.book("rival", "B1", 2, 3));
+    Request.Part part = part("north", null, Ops.book("late", "B1", 2, 3));
+    var edit = new Request.Edit("s", "c", 1, fleet.server(A).wallMillis(), 0, List.of(part));
+    assertThat(ask(edit)).isInstanceOf(Answer.Rejected.class);
+    restore(archive, OptionalLong.of(Restore.seqAt(fleet.server(A).wallMillis())));
+    return edit;
   }
 
   @Test
