@@ -1,6 +1,7 @@
 package tessera.kept;
 
 import static java.util.stream.Collectors.toSet;
+import static tessera.api.Report.KeptCopy.HOLDERS;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,9 +24,6 @@ import tessera.directory.FleetPosition;
  * be out of date, so no copy is given up on its word alone.
  */
 record CopyPlacement(Directory directory) {
-  /** So many running, active servers should have each copy. */
-  static final int HOLDERS = 3;
-
   /** A copy that its new holders cannot read must not spread to the whole fleet. */
   private static final int MAX_HOLDERS = 5;
 

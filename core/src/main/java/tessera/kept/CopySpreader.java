@@ -15,7 +15,7 @@ import tessera.group.store.SetAsideCopies;
 import tessera.runtime.Clock;
 
 /**
- * Keeps each of this lane's kept copies and frozen replicas on {@linkplain CopyPlacement#HOLDERS
+ * Keeps each of this lane's kept copies and frozen replicas on {@linkplain Report.KeptCopy#HOLDERS
  * three} servers. It asks for a plan every few seconds, and follows it for a few copies at a time.
  * It stores nothing, so a crash only makes it begin again.
  *

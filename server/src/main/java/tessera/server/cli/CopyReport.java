@@ -45,13 +45,7 @@ final class CopyReport {
 
   /** No new disk waits for these, so only this says that they are short of servers. */
   private static void printUnreachable(List<JsonNode> copies, JsonNode status) {
-    List<String> up =
-        status
-            .path("servers")
-            .valueStream()
-            .filter(it -> it.path("health").asString("").equals("up"))
-            .map(it -> it.path("name").asString())
-            .toList();
+    List<String> up = namesOf(running(status));
     for (JsonNode copy : copies) {
       String name = copy.path("board").asString();
       if (holdersOf(copy).stream().noneMatch(up::contains)) {
@@ -61,6 +55,32 @@ final class CopyReport {
             "%s cannot be read, and is not duplicated: see its server's log.%n", name);
       }
     }
+  }
+
+  /** Counts a silent server's copies that a running one has, and could pass on to more. */
+  static long countShortOf(String silent, JsonNode status) {
+    List<String> up = namesOf(running(status));
+    List<String> active =
+        namesOf(running(status).filter(it -> it.path("state").asString("").equals("active")));
+    int wanted = Math.min(Report.KeptCopy.HOLDERS, active.size());
+    return status
+        .path("keptCopies")
+        .valueStream()
+        .map(CopyReport::holdersOf)
+        .filter(holders -> holders.contains(silent) && holders.stream().anyMatch(up::contains))
+        .filter(holders -> active.stream().filter(holders::contains).count() < wanted)
+        .count();
+  }
+
+  private static Stream<JsonNode> running(JsonNode status) {
+    return status
+        .path("servers")
+        .valueStream()
+        .filter(it -> it.path("health").asString("").equals("up"));
+  }
+
+  private static List<String> namesOf(Stream<JsonNode> servers) {
+    return servers.map(it -> it.path("name").asString()).toList();
   }
 
   static long keptBy(JsonNode server) {

@@ -18,6 +18,7 @@ final class DepartureReport {
 
   private final String name;
   private long movableCopies;
+  private long shortCopies;
   private int unmovedSurveys;
   private int silentSurveys;
   private JsonNode server = MissingNode.getInstance();
@@ -52,6 +53,9 @@ final class DepartureReport {
     if (isSilent() && ++silentSurveys < SILENT_SURVEYS) {
       return Optional.of("waiting for " + name + " to answer");
     }
+    if (isSilent()) {
+      return copiesAwaitedIn(status);
+    }
     long movable =
         status
             .path("keptCopies")
@@ -68,12 +72,27 @@ final class DepartureReport {
     if (isMoving && isUp() && !isCleared()) {
       return Optional.of(movable + " kept copies left");
     }
-    return isCleared() || isSilent() || keptCopies() > 0
+    return isCleared() || keptCopies() > 0
         ? Optional.empty()
         : Optional.of(
             name
                 + " has yet to hear of this or to pass on its audit records (see its log),"
                 + " or some board's servers do not answer");
+  }
+
+  /** The other servers of a silent one's kept copies must first replace it, as for its replicas. */
+  private Optional<String> copiesAwaitedIn(JsonNode status) {
+    long left = CopyReport.countShortOf(name, status);
+    unmovedSurveys = left == shortCopies ? unmovedSurveys + 1 : 0;
+    shortCopies = left;
+    return left > 0 && unmovedSurveys < UNMOVED_SURVEYS
+        ? Optional.of(left + " kept copies are still being duplicated")
+        : Optional.empty();
+  }
+
+  /** Whether the server is silent, and the others have made good all that they can. */
+  boolean isReplaced() {
+    return isSilent() && shortCopies == 0;
   }
 
   /** A server of format 11 clears nobody. Its word that this one is up and empty must do. */
@@ -83,7 +102,7 @@ final class DepartureReport {
         : cleared.valueStream().anyMatch(it -> it.asString().equals(name));
   }
 
-  boolean isSilent() {
+  private boolean isSilent() {
     return !isCleared() && !isUp();
   }
 
@@ -91,6 +110,10 @@ final class DepartureReport {
   String conclusion() {
     if (isCleared()) {
       return name + " holds no replicas, and may be stopped";
+    } else if (isSilent() && shortCopies > 0) {
+      return ("%s did not answer, and %d of its kept copies are still short of servers. Repeat"
+              + " this command before you replace another server")
+          .formatted(name, shortCopies);
     }
     return name
         + " is on no board's roster, but "

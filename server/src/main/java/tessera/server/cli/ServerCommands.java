@@ -134,7 +134,7 @@ public final class ServerCommands {
     String done = departure.conclusion();
     remote.say(((ObjectNode) answer).put("message", done), done + ".");
     // A removal is how an operator gives up a dead server, so there its silence is no failure.
-    return departure.isCleared() || (verb.equals("remove") && departure.isSilent()) ? 0 : 1;
+    return departure.isCleared() || (verb.equals("remove") && departure.isReplaced()) ? 0 : 1;
   }
 
   private static JsonNode order(String server, String verb, RemoteOptions remote)

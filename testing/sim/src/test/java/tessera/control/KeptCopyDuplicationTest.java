@@ -370,6 +370,25 @@ final class KeptCopyDuplicationTest extends TwoDirectoriesScenario {
     assertDeletedEverywhere();
   }
 
+  @Test
+  void aNewDiskWaitsForAServerWhoseReadsBeginToFailOnlyUntilThatIsStopped() {
+    returnWithOnlyCopy();
+    fleet.server(D).disk().failReads(true);
+    leaveNoRoomBeside(D, false);
+
+    replaceDiskOf(A);
+    fleet.runFor(AGES);
+    assertThat(fleet.server(A).isReady()).isFalse();
+    fleet.crash(D);
+    fleet.runUntil(fleet.server(A)::isReady);
+
+    fleet.server(D).disk().failReads(false);
+    fleet.restart(D);
+    fleet.runFor(AGES);
+    assertThat(holders()).hasSize(3);
+    holders().forEach(this::assertWhole);
+  }
+
   private void returnFrozen() {
     List<ServerId> successors =
         requireNonNull(fleet.server(A).directory().board("north")).roster().servers();
