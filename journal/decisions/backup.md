@@ -59,3 +59,18 @@ happened to come last by name in both, so this says nothing of the order.
 | A move that is committed but has no outcome yet may be resent | 7 |
 | No new marks after a deletion | 1 |
 | A latecomer's history is not read | 0, so `BackupTest` now has that story |
+
+## A board whose deletion waits
+
+A deletion [can wait six minutes](../bugs/outcome-is-deleted-with-its-decider.md) for a partner. The sealed board refused a backup's reads meanwhile, so the backup waited two minutes and was incomplete.
+It now answers them, and is saved as if it had been deleted after the cut, without its history. Leaving it out would have been simpler, but its last moves may still be under way, and its deletion is not yet confirmed.
+Our first version had the server call a sealed board deleted when a backup asked for its history. The simulator objected that this was untrue. It objected to the true 404 as well, because no run had yet deleted a board just before a backup asked for its retention. `HonestErrors` now judges that request as it does a backup's other reads.
+
+## Reproductions that had to change
+
+Three scripts from earlier tests were run in changed copies.
+
+| script | change |
+| --- | --- |
+| A board named `recovered-` takes no edits, and a backup that succeeded cannot be restored | Each restores beside its old cluster, and so gives `--replace`. Their verdicts are as before. |
+| A decider cannot be deleted after its partner is lost | Its set-up expected 404 for a written-off board, which `7e778559` already does not give, and now accepts a refusal too. Its verdict is as before, and it passes on that release. It now **fails its limit of 60 s** for the deletion, because of the wait above. Its backup succeeds. |

@@ -23,6 +23,7 @@ import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.backup.BoardBackup.Move;
+import tessera.board.machine.BoardRefusals;
 
 /**
  * Takes a consistent cut of all boards, in which every multi-board edit, or <em>move</em>, is
@@ -265,14 +266,16 @@ public final class Backup {
   }
 
   /**
-   * A server of format 11 does not know the request. A board that can only be read, or was deleted
-   * after the cut, has no retention.
+   * A server of format 11 does not know the request. A board that can only be read, is being
+   * deleted, or was deleted after the cut, has no retention.
    */
   private void askRetention(String board, Runnable next) {
     cluster.ask(
         new BackupRequest.Retain(board, 0),
         answer -> {
-          if (answer instanceof Answer.Refused || answer instanceof Answer.Unknown) {
+          if (answer.equals(BoardRefusals.sealed())) {
+            retainDays.put(board, Request.Retention.DEFAULT_DAYS);
+          } else if (answer instanceof Answer.Refused || answer instanceof Answer.Unknown) {
             giveUp(board, answer);
           } else if (!(answer instanceof Answer.Invalid invalid)) {
             retainDays.put(

@@ -162,10 +162,12 @@ final class HistoryBackup {
     records.add(archive.applyAsInt(HistoryRecords.of(items)));
   }
 
-  /** A board that was deleted after the cut, or has lost its name, serves no history any more. */
+  /** A board that is deleted or sealed, or has lost its name, serves no history any more. */
   private void onFailure(Answer answer) {
     boolean hasNone =
-        BoardRefusals.saysDeleted(answer, board) || answer.equals(BoardRefusals.displaced(board));
+        BoardRefusals.saysDeleted(answer, board)
+            || answer.equals(BoardRefusals.sealed())
+            || answer.equals(BoardRefusals.displaced(board));
     finish(false, !hasNone);
   }
 

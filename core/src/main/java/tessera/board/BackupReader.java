@@ -16,7 +16,10 @@ import tessera.board.machine.SeqJumps;
 import tessera.guard.AppFailure;
 import tessera.guard.GuardedState;
 
-/** Answers a backup's reads. They leave no state behind, and never block an edit. */
+/**
+ * Answers a backup's reads. They leave no state behind, and never block an edit. A sealed board
+ * answers them too: its deletion may wait for minutes, and the backup has found it listed.
+ */
 public final class BackupReader {
   /** A state is restored as a test only if this many times its size is free. */
   private static final int FREE_PER_TESTED_BYTE = 4;
@@ -34,7 +37,7 @@ public final class BackupReader {
       boolean isRestored,
       BackupRequest.Export export,
       Consumer<Answer> answer) {
-    if (!board.canAnswer() || board.isSealed()) {
+    if (!board.canAnswer()) {
       answer.accept(board.refusal());
     } else if (export instanceof BackupRequest.Tail tail) {
       if (tail.after() == 0 && jumps.skipGapsAfter(0) > 0) {
@@ -48,9 +51,9 @@ public final class BackupReader {
         reads.history(new Request.History(tail.board(), tail.after(), tail.count()), answer);
       }
     } else if (export instanceof BackupRequest.Trace) {
-      reads.whenCurrent(answer, now -> now.accept(trace(board, jumps, isRestored)));
+      reads.whenCurrentEvenIfSealed(answer, now -> now.accept(trace(board, jumps, isRestored)));
     } else {
-      reads.whenCurrent(
+      reads.whenCurrentEvenIfSealed(
           answer,
           export instanceof BackupRequest.Copy
               ? now -> reads.show(shown -> now.accept(restorable(board, shown, memory)))

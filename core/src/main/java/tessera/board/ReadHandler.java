@@ -28,7 +28,8 @@ final class ReadHandler {
   private static final long HISTORY_PATIENCE_NANOS = SECONDS.toNanos(3);
 
   /** A read that waits for the holds that were made up to the given logical time. */
-  private record BehindHolds(long id, long clock, Consumer<Consumer<Answer>> then) {}
+  private record BehindHolds(
+      long id, long clock, boolean evenIfSealed, Consumer<Consumer<Answer>> then) {}
 
   private final Board board;
   private final EditHistory history;
@@ -72,13 +73,14 @@ final class ReadHandler {
       return;
     }
     long seq = board.seq();
+    boolean wasSealed = board.isSealed();
     if (awaitingShow.isEmpty()) {
       awaitingShow = new ArrayList<>();
     }
     awaitingShow.add(
         () ->
             answer.accept(
-                board.canAnswer() && !board.isSealed() && board.seq() >= seq
+                board.canAnswer() && board.isSealed() == wasSealed && board.seq() >= seq
                     ? board.show()
                     : board.refusal()));
   }
@@ -95,7 +97,16 @@ final class ReadHandler {
    * barrier the read waits for the holds that exist at that point.
    */
   void whenCurrent(Consumer<Answer> answer, Consumer<Consumer<Answer>> then) {
-    Answer refusal = whyNotCurrent();
+    whenCurrent(false, answer, then);
+  }
+
+  void whenCurrentEvenIfSealed(Consumer<Answer> answer, Consumer<Consumer<Answer>> then) {
+    whenCurrent(true, answer, then);
+  }
+
+  private void whenCurrent(
+      boolean evenIfSealed, Consumer<Answer> answer, Consumer<Consumer<Answer>> then) {
+    Answer refusal = whyNotCurrent(evenIfSealed);
     if (refusal != null) {
       answer.accept(refusal);
     } else if (admit(answer)) {
@@ -104,8 +115,8 @@ final class ReadHandler {
           .group()
           .afterBarrier(
               () -> {
-                behindHolds.add(
-                    new BehindHolds(id, board.machine().timestampQueue().clock(), then));
+                long now = board.machine().timestampQueue().clock();
+                behindHolds.add(new BehindHolds(id, now, evenIfSealed, then));
                 reconsider();
                 if (!behindHolds.isEmpty()) {
                   counters.readsBehindHolds().increment();
@@ -124,8 +135,9 @@ final class ReadHandler {
     while (!behindHolds.isEmpty()) {
       // Accessing the board may deliver deferred messages, which calls this method
       // again. So the queue is read only afterwards, and may be empty by then.
-      Answer refusal = whyNotCurrent();
+      Answer toAll = whyNotCurrent(true);
       BehindHolds read = behindHolds.peekFirst();
+      Answer refusal = read != null && isShutOut(read.evenIfSealed()) ? board.refusal() : toAll;
       if (read == null || (refusal == null && isHeldUp(read))) {
         return;
       }
@@ -147,8 +159,12 @@ final class ReadHandler {
     return timestampQueue.pending().limit(1).anyMatch(prepared -> prepared.vote() <= read.clock());
   }
 
-  private @Nullable Answer whyNotCurrent() {
-    if (!board.canTakeEdits() || board.isSealed()) {
+  private boolean isShutOut(boolean evenIfSealed) {
+    return board.isSealed() && !evenIfSealed;
+  }
+
+  private @Nullable Answer whyNotCurrent(boolean evenIfSealed) {
+    if (!board.canTakeEdits() || isShutOut(evenIfSealed)) {
       return board.refusal();
     }
     return board.isInDoubt() ? BoardRefusals.inDoubt(board.name()) : null;

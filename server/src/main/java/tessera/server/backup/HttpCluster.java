@@ -30,6 +30,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
 import tessera.base.ServerId;
+import tessera.board.machine.BoardRefusals;
 
 /**
  * The HTTP client through which backups and restores reach a cluster. A request goes directly to
@@ -167,7 +168,9 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
       } finally {
         window.release(bytes.length);
       }
-      boolean mayPass = ClusterClient.isWorthRetrying(answer);
+      // A board that is being deleted never shows its history or its retention again.
+      boolean isSealedOff = isOptional(request) && answer.equals(BoardRefusals.sealed());
+      boolean mayPass = ClusterClient.isWorthRetrying(answer) && !isSealedOff;
       if (!mayPass || (hasTriedEntrance && System.nanoTime() - deadlineNanos > 0)) {
         if (mayPass) {
           hasGivenUp = true;

@@ -18,13 +18,17 @@ import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
+import tessera.backup.BackupArchive;
+import tessera.backup.BackupManifest;
 import tessera.board.machine.BoardRefusals;
 import tessera.sim.fleet.FleetLayout;
 
@@ -141,6 +145,28 @@ final class TrueAnswersTest extends NorthScenario {
     fleet.runFor(CALM);
 
     assertTurnedDown(new Request.Barrier("east"), A, NO_SUCH_BOARD, "east");
+  }
+
+  @Test
+  void aDeletionThatWaitsFailsNoBackup() {
+    confirmAMoveAndStopItsVoter();
+    order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
+    ask(new Command.Delete("east"), A);
+
+    var requests = new ArrayDeque<Runnable>();
+    List<BackupArchive> taken =
+        BackupOfFleet.begin(
+            (request, answer) -> requests.add(() -> answer.accept(ask(request, A))));
+    while (taken.isEmpty()) {
+      requests.remove().run();
+    }
+    BackupManifest saved = taken.get(0).manifest();
+
+    assertThat(saved.missing()).isEmpty();
+    assertThat(saved.boards()).singleElement().matches(east -> east.seq() == 1);
+    assertThat(ask(new Command.Delete("east"), A)).isInstanceOf(Answer.Unknown.class);
+    assertThat(ask(new Request.Read("east", OptionalLong.empty()), A))
+        .isInstanceOf(Answer.Refused.class);
   }
 
   private Request confirmAMoveAndStopItsVoter() {
