@@ -48,7 +48,7 @@ final class InitCommand implements Callable<Integer> {
     System.out.println(
         response.status() == 201
             ? "The cluster is founded, and boards can be made."
-            : "The cluster was founded already, and boards can be made.");
+            : "The cluster was founded already. `tessera status` shows whether it waits for anything.");
     System.out.println(
         "Pin new and replaced machines to it, with --cluster or this in /etc/tessera/cluster:");
     System.out.println("TESSERA_CLUSTER=" + id);
