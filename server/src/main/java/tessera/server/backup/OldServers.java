@@ -43,8 +43,11 @@ public final class OldServers {
     }
   }
 
-  /** Tells the new cluster where they are. If it replaces them, waits for those that answer. */
-  public void succeed(HttpCluster cluster, boolean replaces, Duration patience)
+  /**
+   * Tells the new cluster where they are. If it replaces them, waits for those that answer, and
+   * returns true.
+   */
+  public boolean succeed(HttpCluster cluster, boolean replaces, Duration patience)
       throws InterruptedException {
     Answer answer = ask(cluster, new BackupRequest.Succeed(source, replaces, addresses));
     if (isTooOld(answer) && replaces) {
@@ -52,7 +55,7 @@ public final class OldServers {
     } else if (isTooOld(answer)
         || !BackupException.expect(Answer.Created.class, answer, "the directory").fresh()
         || !replaces) {
-      return;
+      return false;
     }
     Instant deadline = Instant.now().plus(patience);
     for (var left = findUnfenced(cluster); !left.isEmpty(); left = findUnfenced(cluster)) {
@@ -63,6 +66,7 @@ public final class OldServers {
       }
       Thread.sleep(POLL_MILLIS);
     }
+    return true;
   }
 
   /** Returns those of the first batch that has any. Servers of an earlier release find none. */

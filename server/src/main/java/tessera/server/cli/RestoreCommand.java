@@ -38,6 +38,8 @@ final class RestoreCommand implements Callable<Integer> {
   private static final int FEWEST_SERVERS = 3;
   private static final long STEADY_MILLIS = 2_000;
   private static final String END = "/v1/init?restored=1";
+  private static final String STAYS_FENCED =
+      "The old cluster stays fenced, although this restore has failed. To let it serve again, start the new servers on empty folders.";
 
   @Parameters(paramLabel = "FILE", description = "What `tessera backup` wrote.")
   Path file;
@@ -103,11 +105,19 @@ final class RestoreCommand implements Callable<Integer> {
               () -> keepsSeqs ? begin : begin + "&clock=" + System.currentTimeMillis(),
               "",
               Duration.ZERO);
+      boolean hasFenced;
       try (HttpCluster entrance = options.connectToEntrance(remote)) {
-        old.succeed(entrance, replaces, options.patience());
+        hasFenced = old.succeed(entrance, replaces, options.patience());
       }
-      awaitServers();
-      report(restore(rehearsal, idOf(backup.id(), leftOut)), archive.manifest());
+      try {
+        awaitServers();
+        report(restore(rehearsal, idOf(backup.id(), leftOut)), archive.manifest());
+      } catch (BackupException | StartupException e) {
+        if (hasFenced) {
+          System.err.println(STAYS_FENCED);
+        }
+        throw e;
+      }
       return 0;
     } catch (BackupException e) {
       throw new StartupException("nothing was restored: " + e.getMessage());

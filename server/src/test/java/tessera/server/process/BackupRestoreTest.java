@@ -185,6 +185,10 @@ class BackupRestoreTest {
       assertThat(refused.err()).contains("nothing was restored", "still runs on s1", "--replace");
       assertThat(http.insist("GET", "/v1/boards/b0", "").code()).isEqualTo(200);
 
+      LaunchedProcess failed = run(fresh, "restore", file, "--servers=4", "--replace", "--wait=15");
+      assertThat(failed.exitCode()).isOne();
+      assertThat(failed.err()).contains("of 4 servers", "The old cluster stays fenced");
+
       succeed(run(fresh, "restore", file, "--servers=3", "--replace"));
       assertThat(http.send("GET", "/v1/boards/b0", "").field("message")).contains("fenced");
       assertThat(fresh.server("s2").http.insist("GET", "/v1/boards/b0", "").code()).isEqualTo(200);
