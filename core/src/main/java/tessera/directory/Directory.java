@@ -242,7 +242,7 @@ public final class Directory implements State, StreamedState, EraAware {
     first.addTo(this);
   }
 
-  static Directory fromJson(byte[] json) {
+  public static Directory fromJson(byte[] json) {
     Document document = DirectoryJson.read(json, Document.class);
     var directory = new Directory();
     directory.header = document.header();

@@ -6,8 +6,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Event;
 import tessera.api.EventCodec;
+import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -59,18 +61,32 @@ final class MirrorCheckpoint {
     var last = (Event.Snapshot) in.list(EventCodec::read).get(0);
     Pieces pieces = in.remaining() > 0 ? new Pieces(in.int31(), in.int31()) : committed;
     var json = new ByteArrayOutputStream();
+    boolean mayBeMixed = false;
     for (int i = 0; i < pieces.count(); i++) {
       Ledger piece = pieceLedger(pieces.ledgerNumber(i));
       piece.replay(json::writeBytes, record -> {});
-      if (piece.wasDamaged() || json.size() != (i + 1) * PIECE_BYTES) {
+      if (json.size() != (i + 1) * PIECE_BYTES) {
         return Optional.empty();
       }
+      mayBeMixed |= piece.wasDamaged() || ledger.wasDamaged();
     }
     json.writeBytes(last.stateJson());
+    if (mayBeMixed && !hasHash(json.toByteArray(), last.hash())) {
+      return Optional.empty();
+    }
     onCommitted(pieces, checkpoint);
     return Optional.of(
         new Event.Snapshot(
             last.board(), last.seq(), last.hash(), 0, json.toByteArray(), List.of()));
+  }
+
+  /** Damage takes a ledger back to an earlier content, which may be another snapshot's piece. */
+  private static boolean hasHash(byte[] json, StateHash hash) {
+    try {
+      return Directory.fromJson(json).hash().equals(hash);
+    } catch (RuntimeException unreadable) {
+      return false;
+    }
   }
 
   /** Erases the pieces that a crash has left without a checkpoint. It is called after recovery. */

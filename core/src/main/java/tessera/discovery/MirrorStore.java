@@ -18,7 +18,7 @@ import tessera.runtime.Clock;
 
 /**
  * Persists the mirror as a checkpoint followed by later edits. Nothing waits for these writes,
- * because a stale or lost copy costs only the time to fetch it again.
+ * because a stale copy costs only the time to fetch it again.
  */
 public final class MirrorStore implements DirectoryMirror.Listener {
   /** A burst of edits shares one record, and so one sync. */
@@ -55,11 +55,12 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     this.saver = clock.timer(this::save);
   }
 
-  /** Restores the mirror from disk, and starts persisting its changes. */
+  /**
+   * Restores the mirror from disk, and starts persisting its changes. A damaged ledger holds an
+   * earlier mirror, which is kept: if a loss of power took every server's, none could take the
+   * command that a waiting directory needs.
+   */
   public void recover() {
-    if (ledger.wasDamaged()) {
-      ledger.erase();
-    }
     var snapshot = new ArrayList<Event>();
     var tail = new ArrayList<Event>();
     ledger.replay(
@@ -68,7 +69,10 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     checkpoint.eraseUnusedPieces();
     if (!snapshot.isEmpty()) {
       mirror.restore(Stream.concat(snapshot.stream(), tail.stream()).toList());
-    } else if (ledger.lastIndex() > 0) {
+      if (ledger.wasDamaged()) {
+        ledger.putState(new byte[0]);
+      }
+    } else if (ledger.lastIndex() > 0 || ledger.wasDamaged()) {
       ledger.erase();
     }
     needsCheckpoint = mirror.seq() == 0;

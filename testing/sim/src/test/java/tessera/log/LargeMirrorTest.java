@@ -101,6 +101,25 @@ class LargeMirrorTest {
     assertThat(mirror.directory().toJson()).isEqualTo(directory.toJson());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 1_000})
+  void aDamagedEditLeavesTheEarlierMirrorThroughFurtherRestarts(int count) {
+    startWith(count);
+    long seq = mirror.seq();
+    for (int saves = 0; saves < 2; saves++) {
+      makeBoard();
+      runFor(1_000 * MILLI);
+    }
+    fixture.corrupt("\"b" + count + "\"");
+
+    for (int starts = 0; starts < 2; starts++) {
+      restart();
+      assertThat(mirror.seq()).isEqualTo(seq);
+      assertThat(mirror.directory().hash()).isEqualTo(hashes.get((int) seq));
+      fixture.sync();
+    }
+  }
+
   @Test
   void aPieceThatRotsWhileTheServerRunsIsWrittenAgain() {
     startWith(1_000);
