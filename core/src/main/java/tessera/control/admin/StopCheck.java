@@ -37,6 +37,7 @@ final class StopCheck {
   private final Set<Replica> unfit;
   private final Set<Replica> copying;
   private final Map<Replica, Integer> unheardBy = new HashMap<>();
+  private final Map<Integer, Report.Replica> latestMembers = new HashMap<>();
   private final Map<ServerId, Report.Vitals> vitals = new HashMap<>();
 
   /** The findings are those of a survey without subjects, which lists the unhealthy replicas. */
@@ -62,6 +63,9 @@ final class StopCheck {
                         .map(lane -> new Replica(lane, replica.group())))
             .collect(toSet());
     for (Report.Replica replica : findings.replicas()) {
+      if (replica.isWorking()) {
+        latestMembers.merge(replica.group(), replica, (a, b) -> a.epoch() >= b.epoch() ? a : b);
+      }
       if (replica.isWorking() && replica.unheard() != null) {
         replica
             .unheard()
@@ -132,11 +136,12 @@ final class StopCheck {
     var check = new StopCheck(List.of(), Set.of(), directory, findings);
     var copies = new ArrayList<Report.Copying>();
     for (BoardEntry board : directory.boards()) {
+      List<ServerId> roster = check.latestRosterOf(board);
       List<ServerId> left =
-          board.roster().servers().stream()
+          roster.stream()
               .filter(it -> check.copies(it, board) || check.isUnknown(it, board))
               .toList();
-      if (!left.isEmpty() && board.roster().size() - left.size() < board.replicas()) {
+      if (!left.isEmpty() && roster.size() - left.size() < board.replicas()) {
         copies.add(new Report.Copying(board.name(), left));
       }
     }
@@ -188,6 +193,14 @@ final class StopCheck {
             .filter(lane -> !stops(lane) && !absent.contains(lane) && !copies(lane, board))
             .count();
     return stopped + absent.size() > (smallest - 1) / 2 || whole <= smallest / 2;
+  }
+
+  /** The directory hears of a new roster late, and would count a copy that has been dropped. */
+  private List<ServerId> latestRosterOf(BoardEntry board) {
+    Report.Replica member = latestMembers.get(board.group().number());
+    return member != null && member.epoch() > board.roster().epoch()
+        ? member.roster()
+        : board.roster().servers();
   }
 
   private boolean copies(ServerId lane, BoardEntry board) {
