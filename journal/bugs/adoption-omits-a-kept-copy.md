@@ -18,3 +18,8 @@ For a board that is not listed, `AdoptionEffects` takes the latest era of all se
 ## Cost
 
 A returning server with a replica from before the deleted era needs `server adopt`, even if that replica has no edit.
+
+## A false alarm
+
+Seed 410030684 at `a2ccfedf` failed the same check, but the dry run was right. A had held a duplicate of the copy for 58 s. Before the adoption its status listed the copy under E, with A only in `alsoOn`, and afterwards under A. `AdoptionCheck` ignored `alsoOn`, and so took the copy for new.
+It now excuses a copy that the adoptee's own status showed on it before, if it was also set aside before by that server's clock.

@@ -1,8 +1,11 @@
 package tessera.sim.swarm;
 
+import static java.util.Objects.requireNonNull;
 import static tessera.sim.check.Violation.require;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import tessera.api.Answer;
@@ -19,11 +22,23 @@ import tessera.sim.fleet.Submission;
 final class AdoptionCheck {
   private static final String PROMISE = "an adoption does what its dry run says";
 
+  /** A copy in the status of one adoptee. */
+  private record Listing(ServerId adoptee, Report.KeptCopy copy) {
+    boolean isSetAsideThere() {
+      return copy.server().sameHost(adoptee) && copy.setAsideAt() != null;
+    }
+
+    boolean isDuplicatedThere() {
+      return copy.alsoOn() != null && copy.alsoOn().stream().anyMatch(adoptee::sameHost);
+    }
+  }
+
   private final SimulatedFleet fleet;
   private final ServerId via;
   private final Report.Adoption dryRun;
   private final List<String> working;
-  private final List<String> copies;
+  private final List<Listing> before;
+  private final Map<ServerId, Long> beganMillis = new HashMap<>();
   private final List<SimulatedBoard> undeleted;
 
   /** Takes note of the fleet just before the adoption. */
@@ -38,7 +53,8 @@ final class AdoptionCheck {
             .map(BoardEntry::name)
             .toList();
     this.working = listed.stream().filter(it -> read(it) instanceof Answer.Found).toList();
-    this.copies = copiesOnAdoptees().map(Report.KeptCopy::board).toList();
+    this.before = listings().toList();
+    dryRun.servers().forEach(it -> beganMillis.put(it, fleet.server(it).wallMillis()));
   }
 
   void requireNoOtherEffect() {
@@ -52,9 +68,22 @@ final class AdoptionCheck {
           answer,
           dryRun);
     }
-    copiesOnAdoptees()
-        .filter(copy -> !copies.contains(copy.board()))
+    listings()
+        .filter(it -> it.isSetAsideThere() && !wasSetAsideBefore(it))
+        .map(Listing::copy)
         .forEach(copy -> require(names(copy.original()), PROMISE, "%s is not in %s", copy, dryRun));
+  }
+
+  /** A status lists each copy under one holder, and does not say when the others set it aside. */
+  private boolean wasSetAsideBefore(Listing now) {
+    boolean isOld =
+        requireNonNull(now.copy.setAsideAt()) < requireNonNull(beganMillis.get(now.adoptee));
+    return before.stream()
+        .filter(it -> it.copy.board().equals(now.copy.board()))
+        .anyMatch(
+            it ->
+                it.isSetAsideThere()
+                    || (isOld && it.adoptee.equals(now.adoptee) && it.isDuplicatedThere()));
   }
 
   /**
@@ -78,13 +107,12 @@ final class AdoptionCheck {
     return attempt.lastAnswer();
   }
 
-  private Stream<Report.KeptCopy> copiesOnAdoptees() {
+  private Stream<Listing> listings() {
     return dryRun.servers().stream()
         .flatMap(
             server ->
                 fleet.ask(new Command.Status(), server) instanceof Report.Fleet status
-                    ? status.keptCopies().stream().filter(it -> it.server().sameHost(server))
-                    : Stream.empty())
-        .filter(copy -> copy.setAsideAt() != null);
+                    ? status.keptCopies().stream().map(it -> new Listing(server, it))
+                    : Stream.empty());
   }
 }
