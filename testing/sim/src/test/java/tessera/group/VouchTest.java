@@ -96,6 +96,32 @@ class VouchTest extends GroupScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a vouch takes no number from a peer that is changing views",
+      withExceptions = Violation.class)
+  void itDoesSoEvenIfItsPeersAreChangingViews() {
+    begin(THREE);
+    confirmVia(D);
+    fleet.restart(F);
+    runUntilNext(D, VIEWS_PROPOSED);
+    fleet.server(D).stallDisk(true);
+    fleet.runFor(MOMENT);
+    fleet.restart(F);
+    fleet.runFor(MOMENT);
+    vouchOn(fleet.server(F));
+    fleet.crash(E);
+    fleet.server(D).stallDisk(false);
+
+    fleet.runFor(AGES);
+    Answer first = answerTo(attemptVia(F));
+    fleet.ask(new Command.Vouch(List.of(F), board.name(), true), A);
+    fleet.runFor(AGES);
+
+    assertThat(answerTo(attemptVia(F))).isInstanceOf(Answer.Confirmed.class);
+    Violation.require(first instanceof Answer.Confirmed, "one vouch is enough", "%s", first);
+  }
+
+  @Test
   void aDiskThatItsMachineKnewToBeOldTakesNoVouchEvenAfterAReboot() {
     begin(THREE);
     network.partition(List.of(F));
