@@ -14,6 +14,8 @@ A board knows when its era began, and does not judge an unknown edit whose `at` 
 
 A follower that was cut off had such copies itself, and sent them once its era had begun. It now abandons what it has queued when it learns of the loss.
 
+A restore takes outcomes too, so the entry that opens a restored board has the servers' time, from format 13 on. Programs edit straight after a restore, and must not be refused. The check therefore allows 5 s for a slow clock, and passes edits without `at` and those that name the present era. `EraIdsTest` covers that.
+
 ## Test
 
 `LostOutcomesTest.aLateCopyOfARejectedEditIsNotAppliedAfterALoss` and `aSurvivorDoesNotSendOnAnEditThatItHadOnlyQueued`. The simulator's `HonestErrors` allows that answer only for an `at` before the era.

@@ -131,6 +131,7 @@ final class BoardInitializer {
    */
   void load(
       BackupRequest.Import step,
+      long wallMillis,
       @Nullable Answer unfit,
       PendingRequests pendingRequests,
       Consumer<Answer> answer) {
@@ -145,7 +146,7 @@ final class BoardInitializer {
       return;
     }
     pendingRequests.multicast(
-        new BoardMessage.Imported(step),
+        new BoardMessage.Imported(step, step instanceof BackupRequest.Open ? wallMillis : 0),
         given -> {
           account.release(growth);
           answer.accept(given);

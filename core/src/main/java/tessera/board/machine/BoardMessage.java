@@ -589,10 +589,15 @@ public sealed interface BoardMessage {
   }
 
   /** A step of the restore that this board comes from. */
-  record Imported(BackupRequest.Import request) implements BoardMessage {
+  record Imported(BackupRequest.Import request, long wallMillis) implements BoardMessage {
+    /** Makes a step that does not say when it was sent, as before disk format 13. */
+    public Imported(BackupRequest.Import request) {
+      this(request, 0);
+    }
+
     static Imported read(Decoder in) {
       if (BackupRequest.read(in) instanceof BackupRequest.Import request) {
-        return new Imported(request);
+        return new Imported(request, in.remaining() > 0 ? in.number() : 0);
       }
       throw new MalformedException("not a step of a restore");
     }
@@ -600,6 +605,9 @@ public sealed interface BoardMessage {
     @Override
     public void write(Encoder out, int format) {
       request.write(Kind.IMPORT.begin(out, format));
+      if (wallMillis != 0 && format >= Formats.DATED_RESTORES) {
+        out.number(wallMillis);
+      }
     }
   }
 }

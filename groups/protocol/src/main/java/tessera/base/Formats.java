@@ -136,6 +136,9 @@ public final class Formats {
   /** Each era of a board has a random id, which clients send back. */
   public static final int ERA_IDS = 13;
 
+  /** The message that opens a restored board says when it was sent, and snapshots keep that. */
+  public static final int DATED_RESTORES = 13;
+
   /** A batch's mark lists its ledgers, so that an unreadable last write harms no others. */
   public static final int LISTED_MARKS = 13;
 

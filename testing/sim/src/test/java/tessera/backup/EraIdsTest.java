@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.EraId;
@@ -180,14 +179,42 @@ class EraIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restored board does not know when it lost its outcomes",
-      withExceptions = Violation.class)
   void norIsOneThatHasOnlyItsTime() {
     Answer again = ask(restoreFromBeforeARejection());
 
     Violation.require(
         !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
+  }
+
+  @Test
+  void newMembersKnowWhenTheBoardWasRestored() {
+    Request.Edit rejected = restoreFromBeforeARejection();
+    for (ServerId server : List.of(D, E, F)) {
+      fleet.wipe(server);
+      fleet.restart(server);
+      fleet.runFor(Duration.ofSeconds(20));
+    }
+    fleet.restart(D, E, F);
+
+    assertThat(ask(rejected)).isEqualTo(Answer.Invalid.BEFORE_LOSS);
+  }
+
+  @Test
+  void anEditThatNamesThePresentEraIsJudgedWhateverItsTime() {
+    Request.Edit old = restoreFromBeforeARejection();
+
+    assertThat(ask(old.sentIn(read("north").era()))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aNewEditFromASlowClockIsAppliedStraightAfterARestore() {
+    restore(backUp(), KEEP_SEQS);
+    // The boards were opened a little over five seconds ago, so this is four before that.
+    long atMillis = fleet.server(A).wallMillis() - 9_000;
+    var parts = List.of(part("north", null, Ops.book("new", "B1", 2, 3)));
+
+    assertThat(ask(new Request.Edit("s", "c", 1, atMillis, 0, parts)))
+        .isInstanceOf(Answer.Confirmed.class);
   }
 
   private Request.Edit restoreFromBeforeARejection() {
