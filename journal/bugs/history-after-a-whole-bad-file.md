@@ -27,4 +27,12 @@ The first version lost a race on one seed in twelve. Edits that only the image's
 
 A kept copy from an image gets no history if its board has gone on with that very history, because only the replica's own ledger was damaged. The edits up to the survivor's last are then in the board's history. Those between that and the copy's checkpoint are in neither, because the new era has replaced them; the copy's state has their effects. Scattered bad sectors cost 4 of 80 edits in one simulated run.
 
-To end that, a survivor with an image would have to begin a new history at `accept-loss`, and copy into it from the old one across eras. That has not been tried.
+Three fixes were weighed by reading the code. None has been built.
+
+| Option | What stands against it |
+| --- | --- |
+| Let the copy share the board's history. | The archive knows one owner for each id, and the board's retention would expire the copy's edits. |
+| Copy the shared edits when the kept copy is made. | It saves only edits that the board has anyway. If the checkpoint is past the survivor's last edit, the copy still shows none, since `KeptHistory.after` needs them all up to the checkpoint. |
+| Begin a new history at `accept-loss` if the log has an image, and keep the old one as a former one. | `FormerHistories` would have to supply edits across eras, up to the survivor's last. It would also have to go on once the kept copy owns the old history, or a sole survivor's board would lose its own. |
+
+Only the last ends the loss, because it acts before the new era replaces any edit.
