@@ -36,6 +36,7 @@ final class SlowServerTest extends GroupScenario {
   private static final long NARROW_BYTES = 40_000;
 
   private static final Duration GAP = ofMillis(10);
+  private static final long EDITS_PER_SECOND = ofSeconds(1).dividedBy(GAP);
 
   @Test
   void itGivesUpItsTokenUntilItHasLongBeenWell() {
@@ -165,12 +166,27 @@ final class SlowServerTest extends GroupScenario {
       confirmVia(D, annotate("aurora", 3_900));
     }
     network.heal();
-    sendSmallEdits(ofSeconds(1));
-    long fetched = count(F, TAIL_ENTRIES_FETCHED);
-    sendSmallEdits(ofSeconds(1));
+    // F votes in a hash comparison. E's acknowledgement of that vote may reveal an entry that D is
+    // about to send lazily, and F fetches it 30 ms later. That explains one fetch, of nothing older
+    // than the comparison's request and three votes.
+    long comparedAt = -EDITS_PER_SECOND;
+    for (long edit = 0; edit < 2 * EDITS_PER_SECOND; edit++) {
+      long comparisons = comparisons();
+      long before = count(F, TAIL_ENTRIES_FETCHED);
+      sendSmallEdits(GAP);
+      long fetched = count(F, TAIL_ENTRIES_FETCHED) - before;
+      if (edit >= EDITS_PER_SECOND && fetched > 0) {
+        long editsSince = edit - comparedAt;
+        assertThat(GAP.multipliedBy(editsSince)).isBetween(ofMillis(30), ofMillis(50));
+        assertThat(fetched).isLessThanOrEqualTo(4 + editsSince);
+        comparedAt = -EDITS_PER_SECOND;
+      }
+      if (comparisons() > comparisons) {
+        comparedAt = edit;
+      }
+    }
 
     assertThat(fleet.server(F).metric("slow")).isOne();
-    assertThat(count(F, TAIL_ENTRIES_FETCHED)).isEqualTo(fetched);
   }
 
   @Test
@@ -306,6 +322,10 @@ final class SlowServerTest extends GroupScenario {
     keepBusy(ofSeconds(1));
 
     assertThat(edit.answers()).noneMatch(answer -> answer instanceof Answer.Refused);
+  }
+
+  private long comparisons() {
+    return fleet.servers().stream().mapToLong(server -> server.metric("audits_called_total")).sum();
   }
 
   private long resentBytes() {
