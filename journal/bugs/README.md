@@ -168,7 +168,7 @@
 - [Held `json` patches crashed servers at every restart](held-json-patches.md)
 - [A move that was held while its board was refilled never entered the history](held-move-missing-from-history.md)
 - [A server that changed its advertised address caused a storm of hellos](hello-storm-at-a-former-address.md)
-- [History was missing after a whole unreadable file had recovered](history-after-a-whole-bad-file.md)
+- [History was missing after bad sectors had recovered](history-after-a-whole-bad-file.md)
 - [The history's alerts were silent on servers with several lanes](history-alerts-silent-with-lanes.md)
 - [A server that was cut off called history gone that its peers still kept](history-called-gone-behind-a-partition.md)
 - [A copy of history could chase a busy board for ever](history-copy-chases-new-edits.md)
@@ -291,7 +291,7 @@
 - [One stuck board stopped the backup of all others](one-board-stops-every-backup.md)
 - [One DNS lookup that hung delayed all others](one-lookup-delays-all.md)
 - [One name for all seeds founded several clusters](one-name-for-all-seeds.md)
-- [](one-name-means-two-boards.md)
+- [One name meant two boards after a loss of the directory](one-name-means-two-boards.md)
 - [One lost sector hid a copy that was set aside](one-sector-hides-a-copy.md)
 - [One server that turned a token down ended a Java watch](one-server-ends-a-watch.md)
 - [`open` denied a board that had been made since](open-denies-a-new-board.md)
@@ -413,6 +413,7 @@
 - [A server that woke beside a fenced one served with its votes](server-wakes-beside-a-fenced-one.md)
 - [Setting replicas aside ran servers out of memory, or out of disk](setting-aside-runs-out-of-memory.md)
 - [Moves were `aborted` that no retry could help](settled-move-is-aborted.md)
+- [A young move was `expired` after a loss](settled-move-is-called-expired.md)
 - [A shared JSON parser made replicas of a user's app decide differently](shared-parser.md)
 - [A short cut gave a deletion a final 409](short-cut-fails-a-deletion.md)
 - [](short-timeout-on-a-starved-server.md)
@@ -518,6 +519,7 @@
 - [Both clients dropped `view` events after a restore](views-dropped-after-a-restore.md)
 - [A side gave way while its vote was on the way, and the move was half applied](vote-outlives-its-side.md)
 - [After an accepted loss, half of a new, rejected edit was applied](vote-reused-after-a-loss.md)
+- [A `vouch` during a view change can do nothing](vouch-during-a-view-change.md)
 - [A true `vouch` let a replaced server fork its board](vouch-excuses-a-later-admission.md)
 - [Without `/dev/shm`, a copy of a disk could be vouched for anywhere](vouch-without-shared-memory.md)
 - [A board whose majority waited for memory could not be deleted](waiting-board-cannot-be-deleted.md)

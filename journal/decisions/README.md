@@ -5,6 +5,7 @@
 - [A deletion ends one era](a-deletion-ends-one-era.md)
 - [A recovered directory is a new cluster id](a-recovered-directory-is-a-new-cluster.md)
 - [One admission queue in the core](admission.md)
+- [All-clears for kept copies](all-clears-for-kept-copies.md)
 - [Answers that a board cannot know](answers-that-a-board-cannot-know.md)
 - [Answers that no board can give](answers-that-no-board-can-give.md)
 - [User applications that throw exceptions, and application versions](apps-that-throw.md)
@@ -22,14 +23,17 @@
 - [Starting a whole fleet at once](cold-start.md)
 - [Connected majorities that still wait](connected-majorities-that-wait.md)
 - [Followers apply edits in batches, and the worker thread is gone](deferred-delivery.md)
+- [When a backup may delete the file that it replaces](deleting-backups.md)
 - [After a failure, boards with waiting clients change views first](demand.md)
 - [The directory of boards, and creating a board exactly once](directory-and-founding.md)
 - [The directory after it has lost edits](directory-eras.md)
 - [Dividing the heap once](dividing-the-heap.md)
 - [The time of an edit](edit-times.md)
 - [Who sends an edit that is in the browser's store](edits-in-shared-tabs.md)
+- [The replay log of a user's app has every call](exact-replay.md)
 - [Exactly once: when may a board forget an outcome?](exactly-once.md)
 - [Only 64 servers keep the whole directory](excerpts.md)
+- [A token expires by the later of two clocks](expiry-by-the-fleets-clock.md)
 - [A failed read is not data](failed-reads.md)
 - [How the benchmark injects faults and judges the results](faults-from-outside.md)
 - [Cascading view changes when CPU is short](flush-storms.md)
@@ -63,9 +67,11 @@
 - [Model checking multi-board edits with Spin](multi-board-model.md)
 - [Multi-board edits: one decider compared with Skeen's algorithm and pairwise ordering](multi-board-rivals.md)
 - [Multi-board edits: who drives the protocol, and who recovers it](multi-board.md)
+- [What was renamed after 7e778559, and why `ServerId` was not](names-after-a-release.md)
 - [Showing people's names in place of an identity provider's subjects](names.md)
 - [Using the nearest member](nearest-member.md)
 - [No `seq` of a board means two edits](no-seq-means-two-edits.md)
+- [Nothing is redone after a loss](nothing-is-redone.md)
 - [One command has the directory issue the eras](one-command-issues-the-eras.md)
 - [Retries happen at one level](one-level-of-retries.md)
 - [Showing several lanes as one server](one-server-of-many-lanes.md)
@@ -81,9 +87,12 @@
 - [Checking real servers from their clients' records](promise-checker.md)
 - [Restarts that do not depend on the history](quick-restarts.md)
 - [Random roster changes in the simulator](random-roster-changes.md)
+- [A sole survivor is rebuilt before its era](rebuilding-a-sole-survivor.md)
+- [A command keeps its own record of a rescue](records-of-rescues.md)
 - [A server remembers on disk which deleted groups it has erased](remembering-deletions.md)
 - [Reorganising the code without changing its behaviour](reorganisation.md)
 - [A replacement is final: no supplanted log completes a quorum](replacement-is-final.md)
+- [Which cluster serves after a restore](replacing-a-cluster.md)
 - [From the gateway to the board](request-path.md)
 - [A restart beside a dead server](restart-beside-a-dead-server.md)
 - [Pausing between the syncs of a busy log](resting-log.md)
@@ -91,6 +100,7 @@
 - [Changing which servers hold a board](roster-changes.md)
 - [Model checking roster changes with Spin](roster-model.md)
 - [Forwarding requests: when an edit is refused, and when its outcome is unknown](routing.md)
+- [The running hash stays a checksum](running-hash-is-a-checksum.md)
 - [Every scenario must hold on any seed](scenarios-on-any-seed.md)
 - [Rotating the cluster secret without restarts, and other security findings](security.md)
 - [A server's threads, and limits on what a client may cost](server-threads.md)
@@ -114,11 +124,14 @@
 - [Torn writes that destroy their sectors](torn-sectors.md)
 - [Torture's experiments, and its exact time limits](torture-experiments.md)
 - [Checking real servers while rosters change](torturing-rosters.md)
+- [Apps that keep `seq` and do not say so](undeclared-versions.md)
+- [A request with an unknown field is refused](unknown-fields.md)
 - [Disk format 8 is no longer read](unreleased-formats.md)
 - [Typing belongs to the page, and follows the board](unsaved-typing.md)
 - [Two entries that a member waited for in vain](unsent-and-unreadable-entries.md)
 - [A user's state checks itself, and what no check can see](users-states-check-themselves.md)
 - [Upgrading without downtime, and going back](version-gate.md)
+- [Testing the guards of the view change that no scenario missed](view-change-guards.md)
 - [Model checking the view change with Spin](view-change-model.md)
 - [The group layer's design: views are log entries, and one status message drives membership](views-in-the-order.md)
 - [A view that could never be installed](views-that-never-install.md)

@@ -2,8 +2,10 @@
 
 `journal/index` writes this list.
 
+- [An hour under faults](an-hour-under-faults.md)
 - [What disk format 11 and the new recovery cost in speed](cost-of-format-11.md)
 - [What the fixes after `4ee577bd` cost](cost-of-format-12.md)
+- [What the fixes of format 13 cost an edit](cost-of-format-13.md)
 - [Recovering the directory, checked on real servers](directory-recovery-on-real-servers.md)
 - [The checks of the promises up to `b7cd8d86`](earlier-checks.md)
 - [Measurements of earlier versions](earlier-measurements.md)
@@ -17,6 +19,7 @@
 - [Independent tests of `8b800b59` and the fixes since](independent-tests-of-8b800b59.md)
 - [Independent tests of `d3d4c27b` and the fixes since](independent-tests-of-d3d4c27b.md)
 - [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md)
+- [Independent tests of the fixes in format 13](independent-tests-of-format-13.md)
 - [Lanes in an interrupted recovery](lanes-in-an-interrupted-recovery.md)
 - [A leftover restart revived a server that had to stay dead](leftover-restart.md)
 - [Accepted losses on real servers](losses-on-real-servers.md)
@@ -24,5 +27,7 @@
 - [Nine servers, before and after one sync, lanes and the archive](nine-servers-measured-again.md)
 - [Recovering on one core: a zone that returns, and a loss of power](one-core-recovery.md)
 - [Three permanent stalls that random seeds found](three-permanent-stalls.md)
+- [Torture runs up to `cc0d66a2`, with 49 checks](torture-runs-with-49-checks.md)
 - [Two seeds that blamed the system wrongly](two-false-alarms.md)
 - [A slow machine that rejoins late, and a deaf server](two-unexplained-waits.md)
+- [Nine servers with one lane, and under other loads](variants-of-the-nine-servers.md)
