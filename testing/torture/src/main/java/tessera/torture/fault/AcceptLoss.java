@@ -207,6 +207,7 @@ final class AcceptLoss {
   static void recordLosses(
       SideCluster side, Exchange held, long survivorKilledAt, Recorder recorder) {
     for (var replica : held.answer().path("replicas")) {
+      side.lostBoards.add(Json.text(replica, "board"));
       recorder.write(
           new Entry.Loss(
               side.experiment,

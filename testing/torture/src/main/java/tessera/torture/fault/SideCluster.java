@@ -3,7 +3,9 @@ package tessera.torture.fault;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tessera.torture.load.AppendClient;
@@ -14,6 +16,7 @@ import tessera.torture.record.Exchange;
 import tessera.torture.record.Json;
 import tessera.torture.record.Recorder;
 import tessera.torture.record.Time;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A separate cluster for one experiment. An experiment breaks an assumption that the main load's
@@ -34,6 +37,10 @@ final class SideCluster implements AutoCloseable {
 
   final String token;
   final AppendClient client;
+
+  /** The boards that go through {@code accept-loss}. */
+  final Set<String> lostBoards = new HashSet<>();
+
   private final Recorder recorder;
 
   /** Configures the servers, but does not start them. */
@@ -150,10 +157,7 @@ final class SideCluster implements AutoCloseable {
     for (String board : client.boards()) {
       for (String server : names) {
         var edit =
-            retry(
-                deadline,
-                () -> client.send(server, client.append(List.of(board))),
-                SideCluster::succeeded);
+            retry(deadline, () -> client.send(server, lastEditOf(board)), SideCluster::succeeded);
         var read =
             retry(
                 deadline, () -> client.get(server, "/v1/boards/" + board), SideCluster::succeeded);
@@ -161,6 +165,12 @@ final class SideCluster implements AutoCloseable {
         recorder.write(new Entry.Step(experiment, Action.LAST_READ, board, Json.object(), read));
       }
     }
+  }
+
+  /** For six minutes after a loss, a board takes only edits that say when they were sent. */
+  private ObjectNode lastEditOf(String board) {
+    ObjectNode edit = client.append(List.of(board));
+    return lostBoards.contains(board) ? edit.put("at", System.currentTimeMillis()) : edit;
   }
 
   /** Records the servers that have ended by themselves. */
