@@ -134,7 +134,11 @@ public final class HttpCluster implements ClusterClient, AutoCloseable {
     Collections.rotate(servers, roster != null ? first : request.board().hashCode());
     var choices =
         new ArrayList<>(servers.stream().map(urls::get).filter(Objects::nonNull).toList());
-    choices.add(request.board().isEmpty() ? 0 : Math.min(DIRECT_TRIES, choices.size()), entrance);
+    // The entrance recurs, or one refusal of it would leave the wait to servers that are gone.
+    int place = request.board().isEmpty() ? 0 : Math.min(DIRECT_TRIES, choices.size());
+    for (; place <= choices.size(); place += 1 + DIRECT_TRIES) {
+      choices.add(place, entrance);
+    }
     return choices;
   }
 
