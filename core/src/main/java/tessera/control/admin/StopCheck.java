@@ -213,9 +213,7 @@ final class StopCheck {
     return reports > 0
         && !vitals.containsKey(lane.host())
         && reports
-            >= board.roster().servers().stream()
-                .filter(it -> vitals.containsKey(it.host()))
-                .count();
+            >= latestRosterOf(board).stream().filter(it -> vitals.containsKey(it.host())).count();
   }
 
   /**
