@@ -30,12 +30,12 @@ All of these are fixed, except where the line says otherwise.
 
 ## Random seeds
 
-The seeds from 410000001 on ran in batches of 5,000, each on the newest commit of its time. These failed:
+The 50,000 seeds from 410000001 on ran in batches of 5,000, each on the newest commit of its time. These failed:
 
 | Seed | Cause | End |
 | --- | --- | --- |
 | 410001356 | An adoption's dry run omitted a kept copy. | [Fixed](../bugs/adoption-omits-a-kept-copy.md). |
-| 410026119, 410028436, 410034189 | A slow clock made one attempt without `at` expire, and the board then called the other attempts of that name expired too. It must, since their client takes the edit for ended. | The checker was wrong. Its first correction excused too much, which a second reader caught. |
+| 410026119, 410028436, 410034189, 410044914, 410045025, 410048712 | A slow clock made one attempt without `at` expire, and the board then called the other attempts of that name expired too. It must, since their client takes the edit for ended. | The checker was wrong. Two corrections excused too much, which second readers caught. The last three seeds pass with the corrected checker, and were not traced further. |
 | 410029802 | A `vouch` arrived during a view change, and did nothing. Seed 410039637 fails the same check, and was not traced. | [Listed](../bugs/vouch-during-a-view-change.md). |
 | 410030684 | The checker took a duplicate for a new copy. | The checker was wrong. |
 | 410037729 | A sole survivor that was cut off dated edits by its fast clock, before the upgrade was finalized. | It appears to be the listed bug of tied clocks in format 12. |
@@ -44,6 +44,10 @@ The fixed seeds of `./check` found two more bugs, once the changes had shifted t
 
 - Seed 1710 spoiled the last write of all six servers. Each erased its damaged mirror of the directory, on the belief that a lost mirror is only fetched again. But the directory was waiting for a `vouch`, which no server takes without a mirror. A damaged mirror is only an earlier one, and is now kept.
 - `AllClearTest` failed on seed 3, because `status` counted a history's copies by the directory's roster, which lags behind the group's.
+
+Two fault tests were wrong, and were replaced and then checked by a second reader. `SlowServerTest` forbade a harmless fetch after a comparison of hashes, and so failed 4 of 60 seeds at `7e778559` too. The torture demanded that an edit without `at` is confirmed straight after `accept-loss`, which is now refused on purpose.
+
+A damaged mirror that is kept can be one that its server had disowned, if the damage undoes its erasure. A crash before that erasure is synced has always had the same effect. We know this only from reading.
 
 ## Earlier reproductions that now end differently
 
