@@ -200,7 +200,9 @@ class UsersAppsTest {
 
   /** Its status if it is confirmed, or else the reason. */
   private String edit(Http http, String parts) throws Exception {
-    String body = "{'client': 'c', 'n': %d, 'boards': {%s}}".formatted(++edits, parts);
+    String body =
+        "{'client': 'c', 'n': %d, 'at': %d, 'boards': {%s}}"
+            .formatted(++edits, System.currentTimeMillis(), parts);
     Http.Response answer = http.insist("POST", "/v1/edits", body);
     return answer.field(answer.code() == 200 ? "status" : "reason");
   }
