@@ -72,6 +72,7 @@ final class OpenLoopClients {
   private final EditSender sender;
   private Latencies latencies = new Latencies();
   private double share = 1;
+  private int movesPercent = MOVES_PERCENT;
   private long open;
   private boolean isOffering;
   private boolean hasSurgeOfMoves;
@@ -96,6 +97,10 @@ final class OpenLoopClients {
   /** Sets the multiple of the workload's rate that is offered from now on. */
   void setShare(double share) {
     this.share = share;
+  }
+
+  void setMovesPercent(int percent) {
+    movesPercent = percent;
   }
 
   void setSurgeOfMoves(boolean isOn) {
@@ -134,7 +139,7 @@ final class OpenLoopClients {
 
   private void edit(BoardModel board) {
     int kind = random.nextInt(100);
-    if (kind < MOVES_PERCENT && move(board, workload.partnerOf(board))) {
+    if (kind < movesPercent && move(board, workload.partnerOf(board))) {
       return;
     }
     if (kind < 100 - BOOKINGS_AND_CANCELLATIONS_PERCENT) {
