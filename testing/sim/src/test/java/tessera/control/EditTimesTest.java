@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -122,6 +123,20 @@ final class EditTimesTest extends FleetScenario {
     setClocks(Duration.ofSeconds(200), E);
 
     assertThat(nextEdit(D).timeMillis()).isZero();
+  }
+
+  @Test
+  void aSoleSurvivorsFastClockDoesNotOutvoteTheOneThatItHears() {
+    setClocks(Duration.ofSeconds(200), D);
+    fleet.crash(E, F);
+    fleet.restart(D);
+    fleet.runFor(CALM);
+    order(new Command.AcceptLoss(List.of(E, F), "north", true), A);
+    fleet.runUntil(() -> north.roster().equals(List.of(D)));
+    fleet.crash(B, C);
+    fleet.runFor(CALM);
+
+    assertThat(nextEdit(D).timeMillis()).isLessThan(fleet.server(A).wallMillis() + 2_000);
   }
 
   private void leaveTwoClocksOfWhichOneIsSlow() {
