@@ -10,6 +10,7 @@ import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.MetricValues;
 import tessera.base.ServerId;
+import tessera.base.WaitTracer;
 
 /**
  * The interface that one server offers to its clients. Each of the server's lanes has one, which
@@ -65,6 +66,9 @@ public interface Service {
    * call back into the service.
    */
   Presence.Participant join(String board, Consumer<Presence> listener);
+
+  /** Returns what says, during the reply to an edit, what that edit has waited for. */
+  WaitTracer waits();
 
   ServerId name();
 

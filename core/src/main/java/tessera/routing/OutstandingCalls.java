@@ -17,6 +17,7 @@ import tessera.api.Request;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.base.WaitTracer;
 import tessera.group.api.GroupId;
 import tessera.liveness.Liveness;
 
@@ -53,12 +54,14 @@ final class OutstandingCalls {
   private final RpcStreams rpcStreams;
   private final Liveness liveness;
   private final Counter forwarded;
+  private final WaitTracer waits;
   private final Map<ServerId, Map<Long, Call>> open = new HashMap<>();
   private long lastNumber;
 
   OutstandingCalls(RpcStreams rpcStreams, Liveness liveness, Metrics metrics) {
     this.rpcStreams = rpcStreams;
     this.liveness = liveness;
+    this.waits = metrics.waits();
     this.forwarded =
         metrics.counter("requests_forwarded_total", "Requests sent on to another server");
   }
@@ -125,7 +128,9 @@ final class OutstandingCalls {
   void onResponse(ServerId peer, RpcMessage.Response response) {
     Call call = close(peer, response.call());
     if (call != null) {
+      waits.setAnswerer(peer);
       call.reply.accept(response.reply());
+      waits.setAnswerer(null);
     }
   }
 

@@ -30,6 +30,7 @@ import tessera.server.cli.SalvageCommand;
 import tessera.server.cli.SecretsCommand;
 import tessera.server.cli.ServerCommand;
 import tessera.server.cli.ServerCommands;
+import tessera.server.cli.SlowCommand;
 import tessera.server.cli.StatusCommand;
 import tessera.server.cli.TokenCommand;
 import tessera.server.cli.UpgradeCommands;
@@ -127,6 +128,7 @@ public final class Main {
         .addSubcommand(new TokenCommand())
         .addSubcommand(new SecretsCommand())
         .addSubcommand(new StatusCommand())
+        .addSubcommand(new SlowCommand())
         .addSubcommand(new BoardCommands())
         .addSubcommand(new UpgradeCommands())
         .addSubcommand(new AuditCommand())

@@ -8,7 +8,9 @@ import java.util.stream.IntStream;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.base.DurationHistogram;
+import tessera.base.LogScale;
 import tessera.base.Metrics;
+import tessera.base.WaitTracer;
 import tessera.runtime.Clock;
 
 /**
@@ -18,15 +20,11 @@ import tessera.runtime.Clock;
 public final class LatencyHistogram {
   private static final long WINDOW_NANOS = SECONDS.toNanos(5);
 
-  /** Each doubling of latency has eight buckets, so a percentile is at most one eighth too high. */
-  private static final int SUB_BITS = 3;
-
-  private static final int BUCKETS = 32 << SUB_BITS;
-
   private final Clock clock;
+  private final WaitTracer waits;
   private final DurationHistogram sinceStart;
-  private int[] present = new int[BUCKETS];
-  private int[] previous = new int[BUCKETS];
+  private int[] present = new int[LogScale.BUCKETS];
+  private int[] previous = new int[LogScale.BUCKETS];
   private long window;
 
   public LatencyHistogram(Clock clock, Metrics metrics) {
@@ -34,6 +32,11 @@ public final class LatencyHistogram {
         metrics.histogram(
             "edit_duration_seconds", "The time from taking a client's edit to confirming it.");
     this.clock = clock;
+    this.waits = metrics.waits();
+  }
+
+  public WaitTracer waits() {
+    return waits;
   }
 
   /** Wraps the reply to an edit that arrives now. */
@@ -55,7 +58,7 @@ public final class LatencyHistogram {
       if (given.answer() instanceof Answer.Confirmed) {
         roll();
         long tookNanos = clock.nanos() - sinceNanos;
-        present[bucketOf(tookNanos / 1_000)]++;
+        present[LogScale.bucketOf(tookNanos / 1_000)]++;
         sinceStart.record(tookNanos);
       }
       reply.accept(given);
@@ -72,10 +75,10 @@ public final class LatencyHistogram {
   long p99Micros() {
     roll();
     long slower = count() / 100;
-    for (int bucket = BUCKETS - 1; bucket >= 0; bucket--) {
+    for (int bucket = LogScale.BUCKETS - 1; bucket >= 0; bucket--) {
       slower -= present[bucket] + previous[bucket];
       if (slower < 0) {
-        return ceilingOf(bucket);
+        return LogScale.ceilingOf(bucket);
       }
     }
     return 0;
@@ -88,19 +91,9 @@ public final class LatencyHistogram {
   private void roll() {
     long now = clock.nanos() / WINDOW_NANOS;
     if (now != window) {
-      previous = now == window + 1 ? present : new int[BUCKETS];
-      present = new int[BUCKETS];
+      previous = now == window + 1 ? present : new int[LogScale.BUCKETS];
+      present = new int[LogScale.BUCKETS];
       window = now;
     }
-  }
-
-  private static int bucketOf(long micros) {
-    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(micros) - SUB_BITS - 1);
-    return (int) Math.min(BUCKETS - 1, ((long) shift << SUB_BITS) + (micros >> shift));
-  }
-
-  private static long ceilingOf(int bucket) {
-    int shift = Math.max(0, (bucket >> SUB_BITS) - 1);
-    return (bucket - ((long) shift << SUB_BITS) + 1) << shift;
   }
 }

@@ -42,6 +42,11 @@ public final class Metrics {
   private final Map<String, Metric> byName = new TreeMap<>();
   private final Map<String, Counter> counters = new HashMap<>();
   private final Map<String, Supplier<Set<ServerId>>> countedServers = new HashMap<>();
+  private final WaitTracer waits = new WaitTracer();
+
+  public WaitTracer waits() {
+    return waits;
+  }
 
   /** Returns the counter with this name, creating it on first use. */
   public Counter counter(String name, String help) {

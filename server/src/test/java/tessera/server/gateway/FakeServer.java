@@ -29,6 +29,7 @@ import tessera.base.Address;
 import tessera.base.MetricValues;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.base.WaitTracer;
 import tessera.server.audit.AdminAction;
 import tessera.server.audit.AuditLog;
 import tessera.server.auth.Rights;
@@ -186,6 +187,13 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
   @Override
   public void sample(String board, OptionalLong at, Consumer<Answer> answer) {
     submit(new Request.Read(board, at), 0, reply -> answer.accept(reply.answer()));
+  }
+
+  @Override
+  public WaitTracer waits() {
+    var waits = new WaitTracer();
+    waits.setTime(System::nanoTime);
+    return waits;
   }
 
   @Override

@@ -65,7 +65,7 @@ class OpenApiTest {
     expect(200, "POST", "/v1/archival", "\0\0"); // Lists the boards.
     expect(400, "POST", "/v1/archival", "{}");
     String paths =
-        "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /v1/secrets /v1/audit /metrics /healthz";
+        "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /v1/secrets /v1/edit-times /v1/audit /metrics /healthz";
     for (String path : paths.split(" ", -1)) {
       expect(200, "GET", path, "");
     }

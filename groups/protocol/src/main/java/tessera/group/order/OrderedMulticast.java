@@ -90,6 +90,7 @@ public final class OrderedMulticast {
         new MulticastSender(viewMembers, pendingMulticasts, resources.settings().orderBytes());
     this.trigger = components.trigger();
     this.resume = trigger::nudge;
+    pendingMulticasts.times().onNewView();
   }
 
   /** Names the token to which the messages that this member orders are charged as load. */
@@ -472,6 +473,10 @@ public final class OrderedMulticast {
           && message.viewNumber() == viewMembers.viewNumber()) {
         viewMembers.set(message.sender(), LOGGED_SEQ, message.multicast().seq());
         safety.onAwaited(message.sender(), position);
+        if (message.sender() == viewMembers.own()) {
+          pendingMulticasts.times().onLogged(message.multicast().seq(), position);
+          safety.stamp(pendingMulticasts.times());
+        }
       }
     }
     noticedThrough = groupLog.last();

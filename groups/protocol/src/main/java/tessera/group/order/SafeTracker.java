@@ -10,6 +10,7 @@ import static tessera.group.peer.Cursor.TOLD_SYNCED;
 import static tessera.group.peer.Cursor.TOLD_WANTED;
 import static tessera.group.peer.Cursor.WANTED;
 
+import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.base.Prefetch;
 import tessera.group.message.MemberProgress;
@@ -21,6 +22,7 @@ import tessera.group.peer.ViewMembers;
 import tessera.group.schedule.StepTrigger;
 import tessera.group.state.DivergenceDetector;
 import tessera.group.store.GroupLog;
+import tessera.group.store.MulticastTimes;
 
 /**
  * Tracks how far each member of one view has synced its log, and from that the safe position: the
@@ -66,6 +68,9 @@ public final class SafeTracker implements SyncBatcher.Waiter {
   /** A bit set of the members that wait for an acknowledgement, as {@link Cursor#AWAITED} says. */
   private int awaiting;
 
+  /** It is null while this member has no messages of its own, which saves a cache miss. */
+  private @Nullable MulticastTimes ownTimes;
+
   private boolean isSettled;
   private boolean isClosed;
 
@@ -96,10 +101,26 @@ public final class SafeTracker implements SyncBatcher.Waiter {
     if (progress.synced() > safe) {
       advanceSafe();
     }
+    stampSafe(memberIndex);
     boolean wasWaiting = isWaiting(memberIndex);
     raise(memberIndex, WANTED, progress.wanted());
     if (!wasWaiting && isWaiting(memberIndex)) {
       trigger.nudge();
+    }
+  }
+
+  /** Has this member's own messages stamped as they are synced and become safe. */
+  void stamp(MulticastTimes times) {
+    ownTimes = times;
+    stampSafe(groupLog.sequencer()); // It may have been safe before it arrived here.
+  }
+
+  private void stampSafe(int reporter) {
+    if (ownTimes != null && ownTimes.isEmpty()) {
+      ownTimes = null;
+    } else if (ownTimes != null) {
+      ownTimes.onSafe(
+          safe, reporter == viewMembers.own() ? null : viewMembers.member(reporter).server());
     }
   }
 
@@ -291,8 +312,12 @@ public final class SafeTracker implements SyncBatcher.Waiter {
   @Override
   public void onSynced(long position) {
     raise(viewMembers.own(), SYNCED, position);
+    if (ownTimes != null) {
+      ownTimes.onSynced(position);
+    }
     if (position > safe) {
       advanceSafe();
+      stampSafe(viewMembers.own());
     }
     announce();
     if (!isSettled) {

@@ -3,6 +3,7 @@ package tessera.group.schedule;
 import java.util.Arrays;
 import tessera.base.Counter;
 import tessera.base.Metrics;
+import tessera.base.WaitTracer;
 import tessera.group.message.QuorumRule;
 
 /** The metrics that all groups on a server share. Most of them count rare code paths. */
@@ -33,9 +34,11 @@ public final class GroupCounters {
   public final Counter diverged;
   public final Counter rebuilt;
   public final Counter staleMessages;
+  public final WaitTracer waits;
   private final Counter[] byRule;
 
   public GroupCounters(Metrics metrics) {
+    waits = metrics.waits();
     viewsInstalled = metrics.counter("views_installed_total", "Views delivered as a member.");
     viewsProposed = metrics.counter("views_proposed_total", "View changes coordinated from here.");
     viewsAdopted = metrics.counter("views_adopted_total", "Cuts taken from a half-installed view.");

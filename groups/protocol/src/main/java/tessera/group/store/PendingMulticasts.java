@@ -5,6 +5,7 @@ import static tessera.base.Invariants.invariant;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Prefetch;
+import tessera.base.WaitTracer;
 import tessera.group.message.Multicast;
 import tessera.group.schedule.MemoryBudget;
 import tessera.group.schedule.StepTrigger;
@@ -24,18 +25,22 @@ public final class PendingMulticasts extends RingBuffer<Multicast> {
 
   private final MemoryBudget memory;
   private final StepTrigger trigger;
+  private final MulticastTimes times;
   private long bytes;
   private long lastBulkySeq;
 
-  public PendingMulticasts(long firstSeq, MemoryBudget memory, StepTrigger trigger) {
+  public PendingMulticasts(
+      long firstSeq, MemoryBudget memory, StepTrigger trigger, WaitTracer tracer) {
     super(firstSeq);
     this.memory = memory;
     this.trigger = trigger;
+    this.times = new MulticastTimes(tracer);
   }
 
   public long add(Multicast.Audience audience, byte[] payload) {
     var message = new Multicast(last() + 1, audience, payload);
     addLast(message);
+    times.onSent(message.seq());
     if (message.isBulky()) {
       lastBulkySeq = message.seq();
     }
@@ -79,14 +84,18 @@ public final class PendingMulticasts extends RingBuffer<Multicast> {
     return has(seq) ? get(seq) : null;
   }
 
-  /** Removes a delivered message. Returns false if the message had been abandoned. */
-  public boolean onDelivered(long seq) {
+  /** Removes a delivered message. Returns its times, or null if it had been abandoned. */
+  public WaitTracer.@Nullable Steps onDelivered(long seq) {
     if (seq < first()) {
-      return false;
+      return null;
     }
     invariant(seq == first(), "a member's messages are delivered in the order sent");
     account(-removeFirst().weight());
-    return true;
+    return times.removeFirst();
+  }
+
+  public MulticastTimes times() {
+    return times;
   }
 
   /** Abandons the pending messages. Those that were already sent may still be delivered. */
@@ -101,7 +110,7 @@ public final class PendingMulticasts extends RingBuffer<Multicast> {
 
   public void giveUp() {
     while (!isEmpty()) {
-      account(-removeFirst().weight());
+      onDelivered(first());
     }
   }
 

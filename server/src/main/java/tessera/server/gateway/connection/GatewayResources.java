@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import tessera.api.HeapShare;
 import tessera.api.ServerHeap;
 import tessera.base.Metrics;
+import tessera.server.gateway.timing.ServerEditTimes;
 
 /** The limits and counts that all of a gateway's connections share. */
 public final class GatewayResources {
@@ -59,6 +60,7 @@ public final class GatewayResources {
   public final LongAdder overloads = new LongAdder();
   public final AtomicLong slowReaders = new AtomicLong();
   public final LongAdder laggardSnapshots = new LongAdder();
+  public final ServerEditTimes editTimes = new ServerEditTimes();
   final LongAdder slowSenders = new LongAdder();
   final StateDigester digester = new StateDigester();
 
@@ -92,6 +94,7 @@ public final class GatewayResources {
   }
 
   public void report(Metrics metrics) {
+    editTimes.report(metrics);
     metrics.gauge(
         "gateway_connections", "Clients' open connections.", Metrics.Merge.MAX, connections::get);
     metrics.gauge(

@@ -2,7 +2,11 @@ package tessera.server.gateway.connection;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Request;
 import tessera.routing.TimeoutQueue;
+import tessera.server.gateway.timing.EditStopwatch;
+import tessera.server.gateway.timing.EditTimes;
 
 /**
  * A call that its event loop has yet to answer. The service enforces deadlines too, and gives
@@ -34,6 +38,9 @@ public final class PendingCall extends TimeoutQueue.Deadline {
   /** Owned by the loop. */
   private boolean answered;
 
+  /** It is null unless the call is an edit. */
+  private @Nullable EditStopwatch stopwatch;
+
   PendingCall(EventLoopTimeouts timeouts, long timeoutMillis, Expiry expiry) {
     this.timeoutMillis = timeoutMillis;
     long graceMillis = Math.min(timeoutMillis / 20, MAX_GRACE_MILLIS);
@@ -45,6 +52,14 @@ public final class PendingCall extends TimeoutQueue.Deadline {
   protected void onDue() {
     answered = true;
     expiry.onExpired(!take());
+  }
+
+  void time(Request.Edit edit, EditTimes times, long socketMillis) {
+    stopwatch = new EditStopwatch(times, edit, issuedNanos, socketMillis);
+  }
+
+  @Nullable EditStopwatch stopwatch() {
+    return stopwatch;
   }
 
   long timeoutMillis() {
@@ -69,6 +84,9 @@ public final class PendingCall extends TimeoutQueue.Deadline {
    */
   public boolean claimAnswer() {
     cancel();
+    if (stopwatch != null) {
+      stopwatch.onBack(System.nanoTime());
+    }
     boolean first = !answered;
     answered = true;
     return first;

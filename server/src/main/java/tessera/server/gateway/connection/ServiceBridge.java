@@ -18,6 +18,9 @@ import tessera.server.audit.AdminAction;
 import tessera.server.gateway.json.JsonWriter;
 import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.ResponseJson;
+import tessera.server.gateway.timing.EditStopwatch;
+import tessera.server.gateway.timing.EditTimes;
+import tessera.server.gateway.timing.TimeSummary;
 import tessera.server.runtime.ServiceLane;
 import tessera.server.runtime.ServiceThread;
 
@@ -37,6 +40,7 @@ public final class ServiceBridge {
   private final GatewayResources resources;
   private final EventLoopTimeouts timeouts;
   private final ArrivalClock arrivals;
+  private final EditTimes editTimes;
   private final ConnectionMemoryBudget.Account inTransit;
 
   /** Each lane has its own. */
@@ -62,6 +66,7 @@ public final class ServiceBridge {
     this.resources = resources;
     this.timeouts = new EventLoopTimeouts(loop);
     this.arrivals = arrivals;
+    this.editTimes = resources.editTimes.newLoop();
     this.inTransit = resources.unsent.newAccount();
     this.outbox =
         ThreadLocal.withInitial(() -> new LaneOutbox(thread, loop, () -> afterBatch.run()));
@@ -107,9 +112,22 @@ public final class ServiceBridge {
     return new PendingCall(timeouts, Math.max(0, timeoutMillis - arrivals.waitedMillis()), expiry);
   }
 
+  /** Also measures where the time goes, if the request is an edit. */
+  public PendingCall timedCall(Request request, long timeoutMillis, PendingCall.Expiry expiry) {
+    PendingCall call = pendingCall(timeoutMillis, expiry);
+    if (request instanceof Request.Edit edit) {
+      call.time(edit, editTimes, timeoutMillis - call.timeoutMillis());
+    }
+    return call;
+  }
+
+  public TimeSummary editTimesOfLast(long minutes) {
+    return resources.editTimes.ofLast(minutes);
+  }
+
   private PendingCall pendingCall(Request request, long timeoutMillis, Consumer<Reply> expired) {
-    return pendingCall(
-        timeoutMillis, wasTaken -> expired.accept(replyAtDeadline(request, wasTaken)));
+    return timedCall(
+        request, timeoutMillis, wasTaken -> expired.accept(replyAtDeadline(request, wasTaken)));
   }
 
   /** Returns what a client is told of a request that the service has not answered in time. */
@@ -360,10 +378,12 @@ public final class ServiceBridge {
       Service service, Request request, PendingCall pendingCall, Consumer<Reply> reply) {
     long timeoutMillis = pendingCall.timeoutMillis();
     long waitedMillis = pendingCall.waitedMillis();
+    EditStopwatch stopwatch = pendingCall.stopwatch();
+    Consumer<Reply> timed = stopwatch == null ? reply : stopwatch.onTaken(service.waits(), reply);
     if (timeoutMillis == 0 || waitedMillis > timeoutMillis / 2 || !pendingCall.take()) {
-      reply.accept(behind());
+      timed.accept(behind());
     } else {
-      service.submit(request, timeoutMillis - waitedMillis, reply);
+      service.submit(request, timeoutMillis - waitedMillis, timed);
     }
   }
 

@@ -50,6 +50,7 @@ import tessera.server.gateway.json.RequestDeniedException;
 import tessera.server.gateway.json.RequestJsonReader;
 import tessera.server.gateway.json.RequestKind;
 import tessera.server.gateway.json.ResponseJson;
+import tessera.server.gateway.timing.EditTimes;
 import tessera.server.metrics.PrometheusExporter;
 
 /** Routes each request of the HTTP API to its handler. */
@@ -114,6 +115,7 @@ public final class HttpRoutes {
           new Route(GET, "/v1/placement", Exchange::placement),
           new Route(GET, "/v1/replicas", RequestKind.REPLICAS, Exchange::replicas),
           new Route(GET, "/v1/replicas/([^/]*)", RequestKind.SAMPLE, Exchange::sample),
+          new Route(GET, "/v1/edit-times", RequestKind.EDIT_TIMES, Exchange::editTimes),
           new Route(GET, "/v1/secrets", Exchange::secrets),
           new Route(GET, "/v1/audit", RequestKind.AUDIT, Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
@@ -595,6 +597,18 @@ public final class HttpRoutes {
                   found -> answer.accept(new Reply(found, null)),
                   this::refuse);
       inNamedCluster(HttpResponses::of, () -> charged(ask));
+    }
+
+    void editTimes() {
+      bearer().requireAdmin("see this server's slowest edits");
+      long minutes = query.containsKey("minutes") ? count("minutes") : EditTimes.USUAL_MINUTES;
+      if (minutes < 1 || minutes > EditTimes.MAX_MINUTES) {
+        throw RequestDeniedException.malformed(
+            "\"minutes\" must be from 1 to " + EditTimes.MAX_MINUTES);
+      }
+      inNamedCluster(
+          HttpResponses::of,
+          () -> respond(HttpResponses.ok(bridge.editTimesOfLast(minutes)::write)));
     }
 
     void secrets() {

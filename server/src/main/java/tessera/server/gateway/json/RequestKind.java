@@ -28,6 +28,7 @@ public enum RequestKind {
   INIT("", "restore restored clock"),
   ARCHIVAL("", "copies cluster server"),
   AUDIT("", "from cluster server"),
+  EDIT_TIMES("", "minutes cluster server"),
   REPLICAS("", "cluster server"),
   SAMPLE("", "at cluster server"),
 
