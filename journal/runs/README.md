@@ -31,3 +31,4 @@
 - [Two seeds that blamed the system wrongly](two-false-alarms.md)
 - [A slow machine that rejoins late, and a deaf server](two-unexplained-waits.md)
 - [Nine servers with one lane, and under other loads](variants-of-the-nine-servers.md)
+- [Where the time goes at full size](where-the-time-goes.md)
