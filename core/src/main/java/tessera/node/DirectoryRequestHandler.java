@@ -43,7 +43,6 @@ record DirectoryRequestHandler(
     AddressDistributor addresses,
     DirectoryUplink uplink,
     JoinAdmission joinAdmission) {
-
   static boolean includes(Request request) {
     return request instanceof Request.CreateBoard
         || request instanceof Command

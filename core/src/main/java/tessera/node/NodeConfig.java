@@ -32,7 +32,6 @@ public record NodeConfig(
     FleetSettings fleet,
     long heapBytes,
     long pinnedCluster) {
-
   /** The largest heap that a server takes unless it is told otherwise. */
   private static final long DEFAULT_HEAP_BYTES = 4L << 30;
 

@@ -1,0 +1,124 @@
+package tessera.node;
+
+import tessera.admission.AdmissionQueue;
+import tessera.admission.AdmissionSettings;
+import tessera.api.ServerHeap;
+import tessera.api.Siblings;
+import tessera.base.ClusterId;
+import tessera.base.Metrics;
+import tessera.base.ServerId;
+import tessera.board.machine.AppRegistry;
+import tessera.board.multiboard.StepSender;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.BoardResolver;
+import tessera.discovery.ClusterBootstrap;
+import tessera.group.GroupNode;
+import tessera.presence.PresenceRelay;
+import tessera.routing.TimeoutQueue;
+import tessera.runtime.Clock;
+
+/**
+ * Builds the {@link NodeService} that clients call. An edit passes its queue of admission, and then
+ * goes to its board's sequencer or, if it spans boards, to their coordination.
+ */
+final class ClientStack {
+  final StepSender stepSender;
+  final AdmissionQueue admission;
+  private final OwnReplicas ownReplicas;
+  private final FleetLister fleetLister;
+  private final ReplicaLister replicaLister;
+  final NodeService service;
+
+  ClientStack(
+      NodeConfig config,
+      GroupNode stack,
+      ServerHeap heap,
+      BoardStack boardStack,
+      DirectoryStack directoryStack,
+      Fencing fencing,
+      Surveys surveys,
+      RequestStack requests,
+      KeptCopyStack copies,
+      Siblings<Node> nodes,
+      Siblings<ClientStack> siblings) {
+    ServerId name = config.name();
+    Clock clock = stack.clock();
+    Metrics metrics = stack.metrics();
+    TimeoutQueue deadlines = boardStack.deadlines;
+    DirectoryMirror mirror = directoryStack.mirror;
+    BoardResolver resolver = requests.resolver;
+    ClusterInspector inspector = requests.inspector;
+
+    this.stepSender = new StepRouter(resolver, requests.directoryRequests, clock);
+    var multiBoard =
+        new MultiBoardRequestHandler(
+            stack.self(),
+            resolver,
+            stack.format(),
+            stepSender,
+            new AppRegistry(boardStack.apps),
+            heap,
+            deadlines);
+    AdmissionQueue.Handler edits =
+        (edit, deadlineNanos, reply) -> {
+          if (edit.parts().size() > 1) {
+            multiBoard.edit(edit, deadlineNanos, reply);
+          } else {
+            resolver.submit(edit.parts().get(0).board(), edit, deadlineNanos, reply);
+          }
+        };
+    this.admission = new AdmissionQueue(AdmissionSettings.DEFAULT, edits, clock, metrics);
+    this.ownReplicas =
+        new OwnReplicas(
+            name, siblings.map(lane -> lane.ownReplicas), resolver, boardStack.boards, deadlines);
+    this.fleetLister =
+        new FleetLister(
+            siblings.map(lane -> lane.fleetLister),
+            mirror,
+            inspector,
+            directoryStack.directoryForwarder,
+            clock);
+    this.replicaLister =
+        new ReplicaLister(siblings.map(lane -> lane.replicaLister), inspector, clock);
+    this.service =
+        new NodeService(
+            name,
+            fencing.fence,
+            fencing.meetings,
+            resolver,
+            directoryStack.router,
+            admission,
+            multiBoard,
+            nodes,
+            ownReplicas,
+            replicaLister,
+            requests.directoryRequests,
+            (request, deadlineNanos, answer) ->
+                new ClusterBootstrap(
+                        request,
+                        directoryStack.seeds,
+                        directoryStack.pin,
+                        mirror,
+                        directoryStack.directory,
+                        directoryStack.router,
+                        deadlines,
+                        ClusterId.choose(directoryStack.pin.lineageFor(request), stack.random()),
+                        stack.format().build().format(),
+                        clock.wallMillis(),
+                        deadlineNanos,
+                        answer)
+                    .step(),
+            fleetLister,
+            surveys.latencies,
+            inspector,
+            new PresenceRelay(
+                name,
+                stack.links(),
+                resolver::rosterOf,
+                boardStack.monitoredServers::mayBeUp,
+                clock,
+                metrics),
+            deadlines,
+            copies.copyRouter);
+  }
+}
