@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Decides how long a busy server waits on purpose, so that more work shares each wake-up, datagram
  * and sync. The closer the server is to saturation, the longer an edit waits in queues anyway, and
  * the longer the wait that is worth its cost. journal/experiments/batching.md and
- * journal/experiments/default-settings.md have the evidence for each number.
+ * journal/experiments/sharing-cores.md have the evidence for each number.
  *
  * <p>Either the protocol thread or the processors as a whole can be what is saturated. With spare
  * cores only the first happens. On one core the gateway, the log and the kernel take most of the
@@ -43,7 +43,7 @@ public final class BatchingPolicy {
 
   /** Small batches make a thread look busier than it is, so larger machines spend their slack. */
   private static final Profile SEVERAL_CORES =
-      new Profile(250_000, new Ramp(0.6, 0.9), new Ramp(0.7, 1));
+      new Profile(250_000, new Ramp(0.7, 0.95), new Ramp(0.85, 1));
 
   private static final double STRAINED_INTERVAL_NANOS = 1_000_000;
   private static final double FULL_INTERVAL_NANOS = 3_000_000;
@@ -61,7 +61,7 @@ public final class BatchingPolicy {
    * Processors have time to spare below the first utilisation, and none above the second. Between
    * them the verdict stands, since pacing itself lowers the utilisation.
    */
-  private static final Ramp SPARE = new Ramp(0.45, 0.6);
+  private static final Ramp SPARE = new Ramp(0.6, 0.75);
 
   private final Profile profile;
   private final LongSupplier processorNanos;
@@ -76,6 +76,7 @@ public final class BatchingPolicy {
   private long intervalNanos;
   private long gatewayIntervalNanos;
   private long linkGapNanos;
+  private boolean delaysEvents;
   private boolean hasSpareProcessors = true;
 
   /**
@@ -141,6 +142,7 @@ public final class BatchingPolicy {
     intervalNanos = inputs >= batch * intervals ? (long) wantedNanos : 0;
     boolean areClientsBusy = clientWakeUps >= intervals / (gatewayIntervalNanos > 0 ? 2 : 1);
     gatewayIntervalNanos = areClientsBusy ? intervalNanos : 0;
+    delaysEvents = gatewayIntervalNanos > profile.minIntervalNanos;
     linkGapNanos = (long) (fullness * FULL_GAP_NANOS);
     hasSpareProcessors = processorUtilisation < (hasSpareProcessors ? SPARE.to : SPARE.from);
   }
@@ -155,9 +157,14 @@ public final class BatchingPolicy {
     return intervalNanos;
   }
 
-  /** Returns the interval of the gateway's threads. While it is not 0, events are batched too. */
+  /** Returns the interval of the gateway's threads, or 0 for no pacing. */
   public long gatewayIntervalNanos() {
     return gatewayIntervalNanos;
+  }
+
+  /** Returns whether watchers' events should wait, so as to share a write with later messages. */
+  public boolean delaysEvents() {
+    return delaysEvents;
   }
 
   /** Returns the least time between two datagrams of one link, in both directions. */

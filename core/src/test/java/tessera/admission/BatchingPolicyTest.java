@@ -69,25 +69,27 @@ final class BatchingPolicyTest {
   }
 
   @Test
-  void severalCoresThatAreHalfBusyWaitLittleAndFullOnesAsLongAsOneCore() {
+  void severalCoresThatAreFourFifthsBusyWaitLittleAndFullOnesAsLongAsOneCore() {
     policy = new BatchingPolicy(8, () -> processorNanos);
 
-    run(30, 9, 0.55, 0.55);
+    run(30, 9, 0.65, 0.8);
+    assertThat(policy.delaysEvents()).isFalse();
     assertThat(policy.intervalNanos()).isEqualTo(MILLI / 4);
     assertThat(policy.linkGapNanos()).isZero();
 
     run(30, 9, 1, 1);
+    assertThat(policy.delaysEvents()).isTrue();
     assertThat(policy.intervalNanos()).isGreaterThan(2 * MILLI);
     assertThat(policy.linkGapNanos()).isGreaterThan(4 * MILLI);
   }
 
   @Test
   void theTimeThatPacingSavesDoesNotCountAsSpare() {
-    run(30, 9, 0.5, 0.5);
+    run(30, 9, 0.5, 0.65);
     assertThat(policy.hasSpareProcessors()).isTrue();
 
+    run(30, 9, 0.5, 0.8);
     run(30, 9, 0.5, 0.65);
-    run(30, 9, 0.5, 0.5);
     assertThat(policy.hasSpareProcessors()).isFalse();
 
     run(30, 9, 0.5, 0.3);

@@ -67,7 +67,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
       int lane = each;
       try {
         LongSupplier processorNanos =
-            otherCores != null ? ProcessorTime.of(otherCores) : ProcessorTime.ofThisServer();
+            otherCores != null ? new SharedCoreLoad(otherCores) : ProcessorTime.ofThisServer();
         lanes.add(new ProtocolThread(new GroupServer(port), haveOwnCores, processorNanos, turns));
       } catch (IOException e) {
         throw NettyTransport.cannotListen("UDP", listen, e);

@@ -43,11 +43,6 @@ final class ProcessorTime {
         : () -> 0;
   }
 
-  /** Measures these cores whoever uses them, since several pinned servers may share them. */
-  static LongSupplier of(CpuList cores) {
-    return counter(stat -> meanBusyNanos(stat, cores));
-  }
-
   /** Returns the time that a hypervisor has withheld from a machine with one core, or else 0. */
   static LongSupplier stolen() {
     return machineNanos(BUSY_COLUMNS) > 0 ? machineCounter(STOLEN_COLUMNS) : () -> 0;
@@ -82,18 +77,6 @@ final class ProcessorTime {
       return 0;
     }
     return nanosIn(total, columns);
-  }
-
-  static long meanBusyNanos(BufferedReader stat, CpuList cores) throws IOException {
-    long nanos = 0;
-    stat.readLine();
-    for (String line; (line = stat.readLine()) != null && line.startsWith("cpu"); ) {
-      int core = Integer.parseInt(line, "cpu".length(), line.indexOf(' '), 10);
-      if (cores.cores().contains(core)) {
-        nanos += nanosIn(line.split(" ", -1), BUSY_COLUMNS);
-      }
-    }
-    return nanos / cores.size();
   }
 
   private static long nanosIn(String[] row, List<Integer> columns) {

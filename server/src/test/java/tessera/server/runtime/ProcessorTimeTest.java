@@ -22,16 +22,6 @@ final class ProcessorTimeTest {
   }
 
   @Test
-  void chosenCoresAreAveraged() throws IOException {
-    String stat = ONE_CORE + "cpu1 9 9 9 9 9 9 9 9 0 0\ncpu12 7 0 0 50 0 0 0 0 0 0\nintr 7\n";
-
-    assertThat(
-            ProcessorTime.meanBusyNanos(
-                new BufferedReader(new StringReader(stat)), CpuList.parse("0,12")))
-        .isEqualTo(350_000_000);
-  }
-
-  @Test
   void aMachineWithSeveralCoresOrNoFiguresIsNotMeasuredAsAWhole() throws IOException {
     assertThat(busyNanos(ONE_CORE + "cpu1 0 0 0 0 0 0 0 0 0 0\n")).isZero();
     assertThat(busyNanos("")).isZero();

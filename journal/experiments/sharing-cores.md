@@ -1,0 +1,34 @@
+# How a server's threads share its cores, and when they wait on purpose
+
+**Decision:** A server with several cores leaves gaps on its links and delays events only near saturation, and stolen time is not load. **Status:** still holds.
+
+## The problem
+
+Nine pinned servers on 32 cores have 18 lanes with a core each, and eight cores for all their other threads. At 30,000 edits a second those eight were 75 to 80% busy, part of it with time that the hypervisor withheld.
+`BatchingPolicy` began to slow down at 70%, so it paced threads at 0.9 ms and left gaps of 1.4 ms on links while the lanes were under half busy. An edit meets about six such waits.
+
+## Switches in running servers
+
+The servers were `7e778559` with switches that changed every 3 s, and each cell is one window of 2.2 s, as p50/p99 in ms. **The host withheld one to four cores throughout, so only large differences count.**
+The front log here is a prototype without recovery, and those servers had the JVM's own compiler options.
+
+| | 30,000/s | 75,000/s | 75,000/s with a front log |
+| --- | --- | --- | --- |
+| as it was | 21/71 | 46/200 | 6.9/25 · 5.9/38 |
+| no pacing, and lanes poll | 22/65 | 76/688 | 5.0/38 |
+| that, with prompt events | 25/110 | | 4.9/28 |
+| no pacing, and lanes sleep | 24/80 | | |
+| only the gateway is paced, at 0.3 to 0.5 ms | | 42/167 | 3.0/22 |
+| **all are paced at 0.3 ms, without gaps** | | | **3.6/11** |
+| gaps of 0.5 ms, and no pacing | | | 4.9/130 |
+| no gaps, and pacing as it was | | 46/373 | |
+
+- **A short interval is better than none,** once the shared cores are 80% busy. It took them to 71%, and the lanes from 72 to 65%.
+- **Gaps pay only at saturation.** Without a front log the shared cores were 91% busy at 75,000/s, and there no pacing was the worst.
+- **Prompt events cost nothing that we could see,** and took the watchers' p99 from 55 to 44 ms.
+- **Unpinned servers did not care.** At 30,000/s they had 7.0/30 as they were, and 7.1/30 without pacing.
+
+So the interval stays at 0.25 ms until the lane is 70% busy or the shared cores 85%, and gaps and delayed events begin there too. Lanes poll until the shared cores are 75% busy, where it was 60%.
+One-core servers keep their numbers.
+
+Our first thought was to leave stolen time out of the busy time. Full cores on a host that withholds a fifth would then look 80% busy, and never batch. `SharedCoreLoad` takes the busy share of the time that was granted.
