@@ -38,6 +38,7 @@
 - [Probes under packet loss](probes-under-loss.md)
 - [Reused buffers in the links and the log](reused-buffers.md)
 - [One protocol thread, plus a worker that applies edits](second-thread.md)
+- [How a server's threads share its cores, and when they wait on purpose](sharing-cores.md)
 - [Where the time of a failover goes](short-failovers.md)
 - [A shorter path for a single edit](shorter-path.md)
 - [An edit of the TypeScript client has one stage](stages-of-an-edit.md)
