@@ -24,18 +24,47 @@ import tessera.runtime.Network;
  * is full.
  */
 final class DatagramSender {
-  /** When this many datagrams are queued, further ones are dropped and counted. */
-  private static final int MAX_WAITING = 8192;
+  /** When this many datagrams of a size are queued, further ones are dropped and counted. */
+  private static final int MAX_ORDINARY = 8192;
+
+  private static final int MAX_JUMBO = 2048;
+  private static final int MAX_WAITING = MAX_ORDINARY + MAX_JUMBO;
 
   /** Waking a thread costs about as much as sending this many datagrams. */
   private static final int HAND_OFF_THRESHOLD = 3;
 
   private static final long RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  /** A reusable buffer that the kernel reads directly. There are at most {@link #MAX_WAITING}. */
+  /** A reusable buffer that the kernel reads directly. */
   private static final class OutgoingDatagram {
-    final ByteBuffer bytes = ByteBuffer.allocateDirect(Network.MAX_DATAGRAM_BYTES);
+    final Pool pool;
+    final ByteBuffer bytes;
     @Nullable InetSocketAddress to;
+
+    OutgoingDatagram(Pool pool) {
+      this.pool = pool;
+      this.bytes = ByteBuffer.allocateDirect(pool.datagramBytes);
+    }
+  }
+
+  /** The buffers of one size. It is a stack, so that few of them are in use even after a burst. */
+  private static final class Pool {
+    final int datagramBytes;
+    final ArrayDeque<OutgoingDatagram> free = new ArrayDeque<>();
+    int unmade;
+
+    Pool(int datagramBytes, int buffers) {
+      this.datagramBytes = datagramBytes;
+      this.unmade = buffers;
+    }
+
+    @Nullable OutgoingDatagram take() {
+      if (free.isEmpty() && unmade > 0) {
+        unmade--;
+        return new OutgoingDatagram(this);
+      }
+      return free.poll();
+    }
   }
 
   private final DatagramChannel channel;
@@ -50,10 +79,8 @@ final class DatagramSender {
   /** Takes the buffers of sent datagrams back to the event loop. */
   private final Queue<OutgoingDatagram> sent = new SpscArrayQueue<>(MAX_WAITING);
 
-  /** The event loop uses this as a stack, so that it keeps to a few buffers even after a burst. */
-  private final ArrayDeque<OutgoingDatagram> free = new ArrayDeque<>();
-
-  private int buffers;
+  private final Pool ordinary = new Pool(Network.MAX_DATAGRAM_BYTES, MAX_ORDINARY);
+  private final Pool jumbo = new Pool(Network.JUMBO_DATAGRAM_BYTES, MAX_JUMBO);
   private volatile boolean closed;
   private volatile @Nullable SocketErrors errors;
 
@@ -73,7 +100,7 @@ final class DatagramSender {
 
   /** Queues a copy of the buffer's first bytes. */
   void add(@Nullable InetSocketAddress to, byte[] buffer, int length) {
-    OutgoingDatagram outgoing = to == null ? null : acquire();
+    OutgoingDatagram outgoing = to == null ? null : acquire(length);
     if (outgoing == null) {
       unsent.increment();
       return;
@@ -83,15 +110,11 @@ final class DatagramSender {
     waiting.add(outgoing);
   }
 
-  private @Nullable OutgoingDatagram acquire() {
+  private @Nullable OutgoingDatagram acquire(int length) {
     for (OutgoingDatagram done = sent.poll(); done != null; done = sent.poll()) {
-      free.push(done);
+      done.pool.free.push(done);
     }
-    if (free.isEmpty() && buffers < MAX_WAITING) {
-      buffers++;
-      return new OutgoingDatagram();
-    }
-    return free.poll();
+    return (length <= ordinary.datagramBytes ? ordinary : jumbo).take();
   }
 
   void flush(boolean mayHandOff) {

@@ -46,7 +46,7 @@ final class SocketErrors {
   private static final int EE_ERRNO = CONTROL + 16;
 
   private final ByteBuffer memory =
-      ByteBuffer.allocateDirect(DATAGRAM + Network.MAX_DATAGRAM_BYTES)
+      ByteBuffer.allocateDirect(DATAGRAM + Network.JUMBO_DATAGRAM_BYTES)
           .order(ByteOrder.LITTLE_ENDIAN);
   private final long base = Libc.addressOf(memory);
   private final int socket;

@@ -54,7 +54,7 @@ final class UdpSocket implements Network, Closeable {
   private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
   /** This is longer than any valid datagram, so that a truncated one cannot look complete. */
-  private final ByteBuffer arriving = ByteBuffer.allocateDirect(2048);
+  private final ByteBuffer arriving = ByteBuffer.allocateDirect(JUMBO_DATAGRAM_BYTES + 1);
 
   private final byte[] arrived = new byte[arriving.capacity()];
   private final AddressResolver addresses;
@@ -153,6 +153,13 @@ final class UdpSocket implements Network, Closeable {
   @Override
   public boolean admitsProbe(Object stream, int bytes) {
     return probes.admits(stream, bytes, System.nanoTime());
+  }
+
+  @Override
+  public boolean mayCarryJumbo(Address to) {
+    InetSocketAddress socket = addresses.socketOf(to);
+    boolean hasLibc = errors != null;
+    return hasLibc && socket != null && RouteMtu.admits(socket, JUMBO_DATAGRAM_BYTES);
   }
 
   /** Linux grants twice the size that Java reports, and at most twice {@code net.core.wmem_max}. */

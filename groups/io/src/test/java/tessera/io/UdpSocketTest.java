@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.base.Address;
+import tessera.runtime.Network;
 import tessera.testing.FreePorts;
 
 @Timeout(120)
@@ -48,6 +49,20 @@ class UdpSocketTest {
     socket.flush(true);
 
     assertThat(receive(2)).containsExactly(1, 2);
+  }
+
+  @Test
+  void aJumboDatagramArrivesWholeAndInItsTurn() {
+    socket.send(address, new byte[Network.JUMBO_DATAGRAM_BYTES]);
+    socket.send(address, new byte[1]);
+    socket.flush(true);
+
+    var lengths = new ArrayList<Integer>();
+    while (lengths.size() < 2) {
+      socket.await(HOURS.toNanos(1));
+      socket.receive(256, Long.MAX_VALUE, (from, datagram, length) -> lengths.add(length));
+    }
+    assertThat(lengths).containsExactly(Network.JUMBO_DATAGRAM_BYTES, 1);
   }
 
   @Test

@@ -154,6 +154,9 @@ public final class Formats {
   /** A board is told that an edit has no {@code at}, and can be set to require one. */
   public static final int UNDATED_EDITS = 13;
 
+  /** A link may send jumbo datagrams, and probes for them with padding. */
+  public static final int JUMBO_DATAGRAMS = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -31,7 +31,8 @@ record DatagramPayload(
     ACK_NOW,
     GAP,
     ACK_SOON,
-    FORMAT
+    FORMAT,
+    PADDING
   }
 
   private static final Item[] ITEMS = Item.values();
@@ -55,6 +56,7 @@ record DatagramPayload(
         case ACK_SOON -> ackUrgency = AckUrgency.SOON;
         case GAP -> gapMicros = in.int31();
         case FORMAT -> format = in.int31();
+        case PADDING -> in.skipBytes();
       }
     }
     return new DatagramPayload(cluster, ack, frames, signal, ackUrgency, gapMicros, format);

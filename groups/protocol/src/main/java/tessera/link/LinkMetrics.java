@@ -9,6 +9,7 @@ import tessera.base.Metrics;
 /** The counters that all of a server's links share. */
 final class LinkMetrics {
   final Counter datagramsSent;
+  final Counter jumbosSent;
   final Counter acksSent;
   final Counter probesSent;
   final Counter sentBytes;
@@ -21,6 +22,7 @@ final class LinkMetrics {
 
   LinkMetrics(Metrics metrics) {
     datagramsSent = metrics.counter("datagrams_sent_total", "Datagrams sent to peers.");
+    jumbosSent = metrics.counter("jumbo_datagrams_total", "Those of over 1,452 bytes.");
     acksSent = metrics.counter("ack_datagrams_sent_total", "Datagrams with nothing but an ack.");
     probesSent = metrics.counter("probe_datagrams_sent_total", "Probes for a lost tail.");
     sentBytes = metrics.counter("sent_bytes_total", "Bytes of the datagrams sent to peers.");

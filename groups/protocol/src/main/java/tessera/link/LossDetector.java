@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayDeque;
 import org.agrona.collections.LongArrayQueue;
 import tessera.runtime.Clock;
+import tessera.runtime.Network;
 
 /**
  * Detects lost datagrams and queues their frames for retransmission (RFC 9002, section 6).
@@ -48,6 +49,7 @@ final class LossDetector {
 
   private final CongestionWindow window;
   private final SendWindow sent;
+  private final JumboPath jumbo;
   private final RttEstimator rtt = new RttEstimator();
 
   /** The datagrams in flight, oldest first. The congestion window bounds their number. */
@@ -68,7 +70,8 @@ final class LossDetector {
   private long deferredUntilNanos;
   private PathWidth width = new PathWidth();
 
-  LossDetector(CongestionWindow window, SendWindow sent) {
+  LossDetector(CongestionWindow window, SendWindow sent, JumboPath jumbo) {
+    this.jumbo = jumbo;
     this.sent = sent;
     this.window = window;
   }
@@ -139,7 +142,9 @@ final class LossDetector {
     while (lossDueNanos() <= nowNanos) {
       SentDatagram lost = inFlight.removeFirst();
       window.onLost(lost.number(), lost.bytes());
-      if (width.onLost(lost.bytes(), lost.sentNanos(), nowNanos)) {
+      if (lost.bytes() > Network.MAX_DATAGRAM_BYTES) {
+        jumbo.onLost(nowNanos);
+      } else if (width.onLost(lost.bytes(), lost.sentNanos(), nowNanos)) {
         window.onSilenceEnded(); // Those losses say nothing about the smaller datagrams.
       }
       for (long frame : lost.frames()) {

@@ -26,14 +26,15 @@ final class PayloadWriter {
    */
   private static final int LEADER_BYTES = 44 + 8 * Ack.MAX_RANGES;
 
+  /** Any frame fits an ordinary datagram, even if it is first sent in a jumbo one. */
   static final int MAX_FRAME_CONTENT_BYTES =
       MAX_BYTES - LEADER_BYTES - TRAILER_BYTES - StreamFrame.MAX_OVERHEAD_BYTES;
 
-  private final byte[] buffer = new byte[MAX_BYTES];
+  private final byte[] buffer = new byte[Network.JUMBO_DATAGRAM_BYTES];
   private int size;
 
   /** The numbers of the frames written so far. A frame takes at least five bytes. */
-  private final long[] frames = new long[MAX_BYTES / 5];
+  private final long[] frames = new long[Network.JUMBO_DATAGRAM_BYTES / 5];
 
   private int frameCount;
 
@@ -57,12 +58,8 @@ final class PayloadWriter {
    * Returns how many bytes of content one more frame may have. The result is negative if even an
    * empty frame does not fit.
    */
-  int room() {
-    return roomWithin(Network.MAX_DATAGRAM_BYTES);
-  }
-
   int roomWithin(int datagramBytes) {
-    int most = MAX_BYTES - (Network.MAX_DATAGRAM_BYTES - datagramBytes);
+    int most = datagramBytes - DatagramHeader.MIN_DATAGRAM_BYTES;
     int free = most - size - TRAILER_BYTES - StreamFrame.MAX_OVERHEAD_BYTES;
     return Math.min(free, MAX_FRAME_CONTENT_BYTES);
   }
@@ -86,6 +83,15 @@ final class PayloadWriter {
 
   long[] frames() {
     return Arrays.copyOf(frames, frameCount);
+  }
+
+  /** Fills the datagram with zeros, as far as frames could fill it. */
+  void padTo(int datagramBytes) {
+    number(Item.PADDING.ordinal());
+    int length = datagramBytes - DatagramHeader.MIN_DATAGRAM_BYTES - TRAILER_BYTES - size - 2;
+    number(length);
+    Arrays.fill(buffer, size, size + length, (byte) 0);
+    size += length;
   }
 
   void signal(byte[] signal) {

@@ -8,6 +8,17 @@ public interface Network {
   /** The largest payload that fits a 1,500-byte MTU with IPv6 and UDP headers. */
   int MAX_DATAGRAM_BYTES = 1452;
 
+  /** The same for an MTU of 8,896 bytes, the least of the clouds' jumbo frames. */
+  int JUMBO_DATAGRAM_BYTES = 8848;
+
+  /**
+   * Returns whether a datagram of {@link #JUMBO_DATAGRAM_BYTES} would leave for that address in one
+   * piece. It may still be dropped on the way. The call may take some system calls.
+   */
+  default boolean mayCarryJumbo(Address to) {
+    return false;
+  }
+
   /** Sends a datagram and takes ownership of the array, which the caller must not use again. */
   void send(Address to, byte[] datagram);
 

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.link.Links.Protocol;
 import tessera.link.TestServer.Received;
@@ -62,6 +63,7 @@ final class LinkPropertiesTest {
 
     Run(long seed) {
       network = new TestNetwork(seed);
+      network.hasJumboFrames = seed % 2 == 1;
       random = network.random;
       for (String name : List.of("a", "b", "c")) {
         running.add(start(name));
@@ -139,6 +141,9 @@ final class LinkPropertiesTest {
 
     private TestServer start(String name) {
       TestServer server = network.start(name);
+      if (network.hasJumboFrames) {
+        server.useFormat(Formats.JUMBO_DATAGRAMS);
+      }
       lives.add(server);
       return server;
     }

@@ -41,6 +41,7 @@ public final class TestNetwork {
   public double duplication;
   public double garbling;
   public boolean admitsProbes = true;
+  public boolean hasJumboFrames;
   public Predicate<Datagram> blocked = datagram -> false;
   public ToLongFunction<Datagram> delayNanos = datagram -> ONE_WAY_NANOS;
 
@@ -101,7 +102,9 @@ public final class TestNetwork {
   }
 
   void send(Datagram datagram) {
-    assertThat(datagram.bytes().length).isLessThanOrEqualTo(Network.MAX_DATAGRAM_BYTES);
+    assertThat(datagram.bytes().length)
+        .isLessThanOrEqualTo(
+            hasJumboFrames ? Network.JUMBO_DATAGRAM_BYTES : Network.MAX_DATAGRAM_BYTES);
     sent.add(datagram);
     if (blocked.test(datagram) || random.nextDouble() < loss) {
       return;

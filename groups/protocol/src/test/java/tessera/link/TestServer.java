@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import tessera.base.ActiveFormat;
 import tessera.base.Address;
+import tessera.base.Build;
 import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.Metrics;
@@ -62,6 +64,11 @@ public final class TestServer {
               }
 
               @Override
+              public boolean mayCarryJumbo(Address to) {
+                return network.hasJumboFrames;
+              }
+
+              @Override
               public boolean admitsProbe(Object stream, int bytes) {
                 return network.admitsProbes;
               }
@@ -70,6 +77,12 @@ public final class TestServer {
             new Random(network.random.nextLong()),
             metrics);
     links.register(Protocol.GROUP, new Recorder());
+  }
+
+  void useFormat(int number) {
+    var format = new ActiveFormat(Build.named("test"), why -> {});
+    format.raiseTo(number);
+    links.useFormat(format);
   }
 
   /** Queues a message for the link to poll, and returns the woken channel. */

@@ -71,6 +71,7 @@ final class NetworkFaults {
       ServerId from = outward ? victim.id() : other;
       ServerId to = outward ? other : victim.id();
       context.network().delay(from, to, context.random.scaled(2 * MILLIS, 1 * SECONDS));
+      context.network().dropJumbo(from, to); // The detour has a smaller MTU.
       context.later(2 * context.outage(), () -> context.network().repairOneWay(from, to));
     }
   }

@@ -44,6 +44,7 @@ public final class SimulatedNetwork {
     final List<Datagram> held = new ArrayList<>();
     boolean cut;
     boolean holding;
+    boolean dropsJumbo;
     long delayNanos;
     long lastArrivalNanos;
     @Nullable Policer policer;
@@ -88,6 +89,7 @@ public final class SimulatedNetwork {
   private final Map<Address, SimulatedServer> byAddress = new HashMap<>();
   private NetworkConditions conditions = NetworkConditions.CALM;
   private boolean rejects;
+  private boolean hasJumboFrames;
 
   public SimulatedNetwork(World world) {
     this.world = world;
@@ -103,6 +105,17 @@ public final class SimulatedNetwork {
   public void rejectInsteadOfDropping() {
     world.fault("the network reports what it drops as sent to a closed port");
     rejects = true;
+  }
+
+  /** Gives all machines an MTU that allows jumbo datagrams. */
+  public void useJumboFrames() {
+    hasJumboFrames = true;
+  }
+
+  /** Makes one direction drop jumbo datagrams without a word, until it is repaired. */
+  public void dropJumbo(ServerId from, ServerId to) {
+    world.fault("drop jumbo datagrams " + from + " > " + to);
+    wire(from, to).dropsJumbo = true;
   }
 
   public void cut(ServerId a, ServerId b) {
@@ -180,7 +193,12 @@ public final class SimulatedNetwork {
     return conditions.equals(NetworkConditions.CALM)
         && wires.stream()
             .noneMatch(
-                wire -> wire.cut || wire.holding || wire.delayNanos > 0 || wire.policer != null);
+                wire ->
+                    wire.cut
+                        || wire.holding
+                        || wire.dropsJumbo
+                        || wire.delayNanos > 0
+                        || wire.policer != null);
   }
 
   /**
@@ -221,9 +239,17 @@ public final class SimulatedNetwork {
 
   /** Returns the interface through which a process sends from this address. */
   Network at(Address from) {
-    return (to, bytes) -> {
-      Wire wire = requireNonNull(byEnds.get(List.of(machineAt(from), machineAt(to))));
-      send(wire, new Datagram(from.lane(), to.lane(), bytes, false));
+    return new Network() {
+      @Override
+      public void send(Address to, byte[] bytes) {
+        Wire wire = requireNonNull(byEnds.get(List.of(machineAt(from), machineAt(to))));
+        SimulatedNetwork.this.send(wire, new Datagram(from.lane(), to.lane(), bytes, false));
+      }
+
+      @Override
+      public boolean mayCarryJumbo(Address to) {
+        return hasJumboFrames;
+      }
     };
   }
 
@@ -234,7 +260,8 @@ public final class SimulatedNetwork {
   }
 
   private void send(Wire wire, Datagram datagram) {
-    if (datagram.bytes().length > Network.MAX_DATAGRAM_BYTES) {
+    if (datagram.bytes().length
+        > (hasJumboFrames ? Network.JUMBO_DATAGRAM_BYTES : Network.MAX_DATAGRAM_BYTES)) {
       throw new Violation(
           "datagrams fit the MTU", wire.from.id() + " sent " + datagram.bytes().length + " bytes");
     }
@@ -282,6 +309,7 @@ public final class SimulatedNetwork {
 
   private void arrive(Wire wire, Datagram datagram) {
     if (wire.cut
+        || (wire.dropsJumbo && datagram.bytes().length > Network.MAX_DATAGRAM_BYTES)
         || (wire.policer != null && !wire.policer.admits(datagram.bytes().length, world.nanos()))) {
       return;
     }
@@ -318,6 +346,7 @@ public final class SimulatedNetwork {
   private void repair(Wire wire) {
     wire.cut = false;
     wire.holding = false;
+    wire.dropsJumbo = false;
     wire.policer = null;
     wire.delayNanos = 0;
     wire.lastArrivalNanos = 0;
