@@ -3,6 +3,8 @@ package tessera.server.gateway.websocket;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -46,6 +48,9 @@ final class WebSocketWriteBuffer {
   private byte @Nullable [] partlySent;
 
   private int sentBytes;
+
+  /** Only the latest ping needs an answer (RFC 6455, section 5.5.3). */
+  private byte @Nullable [] unansweredPing;
 
   /** The charge for the write that filled the channel. */
   private long writtenCharge;
@@ -93,10 +98,17 @@ final class WebSocketWriteBuffer {
     return closed;
   }
 
-  /** Answers a ping frame, unless the socket is full or in the middle of another frame. */
+  /** Answers a ping frame as soon as the socket has room between two frames. */
   void pong(ByteBuf payload) {
-    if (partlySent == null && socket.isWritable()) {
-      socket.writeControlFrame(new PongWebSocketFrame(payload.retain()));
+    unansweredPing = ByteBufUtil.getBytes(payload);
+    sendPongIfDue();
+  }
+
+  private void sendPongIfDue() {
+    byte[] payload = unansweredPing;
+    if (payload != null && !closed && partlySent == null && socket.isWritable()) {
+      unansweredPing = null;
+      socket.writeControlFrame(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload)));
     }
   }
 
@@ -176,7 +188,7 @@ final class WebSocketWriteBuffer {
   }
 
   private boolean mayWait() {
-    return servedCrowdLast && singleMessages == 0;
+    return servedCrowdLast && singleMessages == 0 && unansweredPing == null;
   }
 
   void onSoon() {
@@ -204,6 +216,7 @@ final class WebSocketWriteBuffer {
     flushingLater = false;
     for (boolean isFirst = true; socket.isWritable(); isFirst = false) {
       releaseWritten(); // A writable channel holds almost nothing.
+      sendPongIfDue();
       if (first == null && partlySent == null) {
         return;
       } else if (!isFirst && mayWait()) {
