@@ -18,10 +18,8 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
@@ -46,7 +44,6 @@ public final class Tls {
   private static final int HANDSHAKE_THREADS = 2;
 
   /**
-   * Beyond this a connection is closed at once, since its client would time out while it waited.
    * Each holds up to 64 KiB, even after its connection has closed, and they get a sixteenth of the
    * heap.
    */
@@ -66,14 +63,12 @@ public final class Tls {
    * A handshake's signatures take milliseconds, so they run off the event loop, where they would
    * delay edits.
    */
-  private final Executor handshakes =
-      new ThreadPoolExecutor(
+  private final HandshakeQueue handshakes =
+      new HandshakeQueue(
+          Executors.newFixedThreadPool(HANDSHAKE_THREADS, new DefaultThreadFactory("tls", true)),
           HANDSHAKE_THREADS,
-          HANDSHAKE_THREADS,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_WAITING_HANDSHAKES),
-          new DefaultThreadFactory("tls", true));
+          MAX_WAITING_HANDSHAKES,
+          System::nanoTime);
 
   private volatile SslContext context;
   private volatile Instant expiry;
@@ -101,8 +96,26 @@ public final class Tls {
 
   /** Encrypts a connection, and charges what it has received but not decrypted to the intake. */
   public void protect(Channel channel, SlowSenderGuard.Intake intake) {
-    var handler = new MeteredSslHandler(context.newEngine(channel.alloc()), handshakes, intake);
+    Executor steps = handshakes.executorFor(new HandshakeConnection(channel));
+    var handler = new MeteredSslHandler(context.newEngine(channel.alloc()), steps, intake);
     channel.pipeline().addFirst(INSIDE, handler.plaintextObserver()).addFirst(handler);
+  }
+
+  private record HandshakeConnection(Channel channel) implements HandshakeQueue.Connection {
+    @Override
+    public boolean isOpen() {
+      return channel.isOpen();
+    }
+
+    /** This bypasses the TLS handler, which would first wait for the step that is dropped. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void close() {
+      ChannelHandlerContext tls = channel.pipeline().context(MeteredSslHandler.class);
+      if (tls != null) {
+        tls.close();
+      }
+    }
   }
 
   /** The last place at which bytes can be written, past every encoder, and still be encrypted. */
