@@ -98,6 +98,19 @@ final class SteadyReadersTest {
     }
   }
 
+  @Test
+  void theLatestPingDuringALargeMessageIsAnsweredAfterIt() {
+    Client watcher = watch(WATCH).stopReading();
+    publish(FakeServer.edit(1, jsonOf(2_000_000)));
+
+    watcher.send(new byte[] {(byte) 0x89, (byte) 0x81, 0, 0, 0, 0, 'a'});
+    watcher.send(new byte[] {(byte) 0x89, (byte) 0x81, 0, 0, 0, 0, 'b'});
+    watcher.read(Long.MAX_VALUE);
+
+    assertThat(watcher.heard.length()).isGreaterThan(2_000_000);
+    assertThat(watcher.heard.substring(watcher.heard.length() - 4)).isEqualTo("}\u008a\u0001b");
+  }
+
   /** By default nginx closes a connection after a minute of silence. */
   @Test
   void theWatchOfAQuietBoardIsNotSilentForAMinute() {
