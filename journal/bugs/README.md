@@ -483,6 +483,7 @@
 - [A large set of tied boards ran out of time, and split](tied-boards-run-out-of-time.md)
 - [One edit under wrong clocks misdated all later edits](time-stays-ahead.md)
 - [A request's timeout started only when the gateway read it](timeout-starts-late.md)
+- [A crowd that reconnected over TLS never got in](tls-crowd-never-gets-in.md)
 - [A link with a token replaced the signed-in planner](token-in-a-link.md)
 - [A board stalled when its sequencer died just after it had changed the roster](token-passed-in-an-unheard-view.md)
 - [A genuine token with a certificate's thumbprint got 401](token-with-a-thumbprint.md)
