@@ -20,6 +20,7 @@ public sealed interface Answer
         Answer.Verdict,
         Answer.Reached,
         Answer.Edits,
+        Answer.Past,
         Answer.Created,
         Answer.Watching,
         Answer.Marked,
@@ -228,8 +229,46 @@ public sealed interface Answer
   /** The answer to a barrier: no edit beyond {@code seq} was confirmed before the request. */
   record Reached(long seq) implements Answer {}
 
-  /** Consecutive edits from a board's history. */
-  record Edits(List<Event.Edit> events) implements Answer {}
+  /**
+   * Edits from a board's history. They are consecutive, unless they were filtered.
+   *
+   * @param bases the stored states before some of them, by {@code seq}. Clients get none
+   * @param next the {@code after} of the next page, or {@link #END}
+   */
+  record Edits(List<Event.Edit> events, Map<Long, byte[]> bases, long next) implements Answer {
+    /** No edit follows, or the format cannot say. */
+    public static final long END = -1;
+
+    public Edits(List<Event.Edit> events) {
+      this(events, Map.of(), END);
+    }
+  }
+
+  /**
+   * A board's state at some {@code seq}.
+   *
+   * @param app the name with its version
+   * @param timeMillis that of the edit which led to it, or 0 if none is known
+   * @param sha256 as in an {@link Event.Snapshot}
+   */
+  record Past(
+      String board,
+      String app,
+      long seq,
+      StateHash hash,
+      long timeMillis,
+      byte[] stateJson,
+      @Nullable String sha256)
+      implements Answer {
+    public Past(
+        String board, String app, long seq, StateHash hash, long timeMillis, byte[] stateJson) {
+      this(board, app, seq, hash, timeMillis, stateJson, null);
+    }
+
+    public Past withSha256() {
+      return new Past(board, app, seq, hash, timeMillis, stateJson, StateDigest.of(stateJson));
+    }
+  }
 
   /**
    * The replica lacks the edits from the first that a {@link Request.HistoryCopy} asks for, up to

@@ -36,7 +36,9 @@ public final class AnswerCodec {
     EXPIRED_HISTORY,
     CONFIRMED_AS,
     FOUND_IN_ERA,
-    CUT_IN_ERAS
+    CUT_IN_ERAS,
+    EDITS_WITH_BASES,
+    PAST
   }
 
   private AnswerCodec() {}
@@ -70,7 +72,11 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Reached reached) {
       out.choice(Kind.REACHED).number(reached.seq());
     } else if (answer instanceof Answer.Edits edits) {
-      out.choice(Kind.EDITS).list(edits.events(), EventCodec::writeEdit);
+      writeEdits(edits, out);
+    } else if (answer instanceof Answer.Past past) {
+      out.choice(Kind.PAST).string(past.board()).string(past.app()).number(past.seq());
+      EventCodec.writeHash(past.hash(), out);
+      out.number(past.timeMillis()).bytes(past.stateJson());
     } else if (answer instanceof Answer.Lacking lacking) {
       out.choice(lacking.isExpired() ? Kind.EXPIRED_HISTORY : Kind.LACKING);
       out.number(lacking.lastOrdinal()).flag(lacking.isGone());
@@ -153,6 +159,16 @@ public final class AnswerCodec {
       case CUT_IN_ERAS -> new Answer.Cut(in.list(EventCodec::readSnapshotInEra));
       case REACHED -> new Answer.Reached(in.number());
       case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
+      case EDITS_WITH_BASES ->
+          new Answer.Edits(in.list(EventCodec::readEdit), readBases(in), in.number());
+      case PAST ->
+          new Answer.Past(
+              in.string(),
+              in.string(),
+              in.number(),
+              EventCodec.readHash(in),
+              in.number(),
+              in.bytes());
       case UNTIMED_EDITS -> new Answer.Edits(in.list(EventCodec::readUntimedEdit));
       case EXPIRED_HISTORY -> new Answer.Lacking(in.number(), in.flag(), true);
       case LACKING -> new Answer.Lacking(in.number(), in.flag());
@@ -174,6 +190,25 @@ public final class AnswerCodec {
               in.list(Decoder::string));
       case REPORT -> FleetJson.readReport(in.bytes());
     };
+  }
+
+  private static void writeEdits(Answer.Edits edits, Encoder out) {
+    boolean isPlain = edits.bases().isEmpty() && edits.next() == Answer.Edits.END;
+    out.choice(isPlain ? Kind.EDITS : Kind.EDITS_WITH_BASES);
+    out.list(edits.events(), EventCodec::writeEdit);
+    if (!isPlain) {
+      var bases = new TreeMap<>(edits.bases()).entrySet();
+      out.list(bases, (base, to) -> to.number(base.getKey()).bytes(base.getValue()));
+      out.number(edits.next());
+    }
+  }
+
+  private static Map<Long, byte[]> readBases(Decoder in) {
+    var bases = new TreeMap<Long, byte[]>();
+    for (int left = in.int31(); left > 0; left--) {
+      bases.put(in.number(), in.bytes());
+    }
+    return bases;
   }
 
   private static Map<String, Long> readSeqs(Decoder in) {

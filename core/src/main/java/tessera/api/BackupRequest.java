@@ -87,8 +87,8 @@ public sealed interface BackupRequest extends Request {
       }
     }
 
-    public Request.History asHistory() {
-      return new Request.History(board, after, Math.min(limit, MAX_EDITS));
+    public PastRequest.WithBases asPage() {
+      return new PastRequest.WithBases(board, after, Math.min(limit, MAX_EDITS));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tessera.api;
 
+import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -35,14 +36,20 @@ public sealed interface HistoryItem {
                   in.number(),
                   in.bytes(),
                   in.list(Decoder::string),
-                  in.number()));
+                  in.number()),
+              in.remaining() > 0 ? in.bytes() : null);
       case 1 -> new Jump(in.number(), in.number());
       case 2 -> new End(in.number());
       default -> throw new MalformedException("unknown item of a history " + kind);
     };
   }
 
-  record Applied(Event.Edit edit) implements HistoryItem {
+  /** An edit, and perhaps its base. That comes last, where earlier releases ignore it. */
+  record Applied(Event.Edit edit, byte @Nullable [] base) implements HistoryItem {
+    public Applied(Event.Edit edit) {
+      this(edit, null);
+    }
+
     @Override
     public long after() {
       return edit.seq() - 1;
@@ -59,7 +66,8 @@ public sealed interface HistoryItem {
       out.fixed64(edit.hash().high()).fixed64(edit.hash().low()).number(edit.storedView());
       out.string(edit.subject()).string(edit.client()).number(edit.n()).bytes(edit.opsJson());
       out.list(edit.with(), (board, to) -> to.string(board));
-      return out.number(edit.timeMillis()).toBytes();
+      out.number(edit.timeMillis());
+      return (base == null ? out : out.bytes(base)).toBytes();
     }
   }
 

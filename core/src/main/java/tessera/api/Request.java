@@ -22,6 +22,7 @@ public sealed interface Request
         Request.Redo,
         Command,
         MultiBoardStep,
+        PastRequest,
         BackupRequest {
   /**
    * One board's share of an edit.

@@ -35,7 +35,8 @@ public final class RequestCodec {
     ERA_CHECK,
     UNDATED_EDIT,
     REQUIRE_AT,
-    EDIT_SENT_IN
+    EDIT_SENT_IN,
+    PAST
   }
 
   private RequestCodec() {}
@@ -99,6 +100,8 @@ public final class RequestCodec {
       out.choice(Kind.BATCH).list(batch.requests(), RequestCodec::write);
     } else if (request instanceof MultiBoardStep step) {
       step.write(out.choice(Kind.STEP));
+    } else if (request instanceof PastRequest past) {
+      past.write(out.choice(Kind.PAST));
     } else if (request instanceof Request.Redo) {
       out.choice(Kind.REDO);
     } else if (request instanceof BackupRequest backup) {
@@ -149,6 +152,7 @@ public final class RequestCodec {
         in.rest();
         yield new Request.Redo();
       }
+      case PAST -> PastRequest.read(in);
       case STEP -> MultiBoardStep.read(in);
       case COMMAND -> FleetJson.readCommand(in.bytes());
       case REFERRAL -> readReferral(in);

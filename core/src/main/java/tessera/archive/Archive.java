@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -273,6 +274,18 @@ public final class Archive {
         },
         unused -> done.run(),
         unused -> failed.run());
+  }
+
+  void findTime(long stream, long after, long last, long millis, Consumer<TimeBounds> done) {
+    store.submit(
+        () -> TimeBounds.in(store.packs(), stream, after, last, millis),
+        done,
+        unused -> done.accept(TimeBounds.UNKNOWN));
+  }
+
+  /** Runs a reader's work on the folder's thread, and afterwards {@code done} on this one. */
+  public void offload(Runnable work, Runnable done) {
+    store.folder().run(work, done);
   }
 
   private void noteAges() {

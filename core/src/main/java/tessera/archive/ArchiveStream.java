@@ -1,6 +1,7 @@
 package tessera.archive;
 
 import java.util.List;
+import java.util.function.Consumer;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.log.Ledger;
@@ -302,6 +303,11 @@ public final class ArchiveStream {
     Runnable onRead =
         () -> (id != askedId || (isInDoubt && page.entries().isEmpty()) ? failed : done).run();
     archive.read(id, page, through, replaced, onRead, failed);
+  }
+
+  /** Looks in the index alone for a time, among entries after an ordinal whose times never fall. */
+  public void findTime(long after, long millis, Consumer<TimeBounds> done) {
+    archive.findTime(id, Math.max(after, floor), last, millis, done);
   }
 
   /** Returns whether missing entries may be in a pack that cannot be read just now. */

@@ -22,7 +22,6 @@ final class Batch {
   private static final int ENTRY_HEAD_BYTES = 16;
 
   private final WriteBuffer buffer = new WriteBuffer();
-  private final Encoder record = new Encoder();
   private final Log log;
   private final Ledger ledger;
   private final LongConsumer ifInTheWay;
@@ -104,6 +103,7 @@ final class Batch {
   }
 
   private void append(long stream, List<Entry> entries) {
+    var record = new Encoder((int) Math.min(bytesOf(entries) + Long.BYTES, 2 * RECORD_BYTES));
     for (int next = 0; next < entries.size(); ) {
       record.clear().fixed64(stream);
       while (next < entries.size() && record.size() < RECORD_BYTES) {

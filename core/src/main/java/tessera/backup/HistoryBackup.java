@@ -2,6 +2,7 @@ package tessera.backup;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import tessera.api.Answer;
@@ -54,7 +55,8 @@ final class HistoryBackup {
         new ReadHistory(board, seq, (int) Math.min(ReadHistory.MAX_EDITS, cutSeq - seq)),
         answer -> {
           if (answer instanceof Answer.Edits page) {
-            onPage(seq, page.events().stream().filter(it -> it.seq() <= cutSeq).toList());
+            var edits = page.events().stream().filter(it -> it.seq() <= cutSeq).toList();
+            onPage(seq, edits, page.bases());
           } else if (isGone(answer)) {
             hasLoss |= HistoryGaps.isLoss(answer);
             onGap(seq, HistoryGaps.endOf(answer));
@@ -65,7 +67,7 @@ final class HistoryBackup {
   }
 
   /** A page passes over a jump without a word. */
-  private void onPage(long seq, List<Event.Edit> page) {
+  private void onPage(long seq, List<Event.Edit> page, Map<Long, byte[]> bases) {
     if (page.isEmpty()) {
       // The cut is within the jump if a loss has taken edits since that the saved state has.
       probe(
@@ -83,7 +85,7 @@ final class HistoryBackup {
       if (edit.seq() - 1 > reached) {
         items.add(new HistoryItem.Jump(reached, edit.seq() - 1));
       }
-      items.add(new HistoryItem.Applied(edit));
+      items.add(new HistoryItem.Applied(edit, bases.get(edit.seq())));
       reached = edit.seq();
     }
     append(items);

@@ -15,7 +15,7 @@ import tessera.api.HistoryItem;
 
 /** Encodes a page of {@link HistoryItem}s as a record: the bytes that a restore sends, deflated. */
 public final class HistoryRecords {
-  /** Several times the largest page. */
+  /** More than the largest page, which may end with the largest base. */
   private static final int MAX_BYTES = 32 << 20;
 
   private HistoryRecords() {}

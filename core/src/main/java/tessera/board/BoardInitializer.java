@@ -198,7 +198,7 @@ final class BoardInitializer {
     }
     UploadedHistory past = requireNonNull(upload).history();
     if (step instanceof BackupRequest.LoadHistory load) {
-      past.load(load, history.jumps(), history::addRestored);
+      past.load(load, format, history.jumps(), item -> history.addRestored(item, format));
       return new Answer.Reached(past.size());
     }
     holder.replace(

@@ -22,5 +22,6 @@ record BoardResources(
     BoardCounters counters,
     BoardMemory memory,
     HistoryStore histories,
+    SlowReads slowReads,
     Consumer<Board> historyListener,
     SnapshotPacer snapshots) {}

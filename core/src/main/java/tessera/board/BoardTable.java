@@ -74,7 +74,8 @@ public final class BoardTable {
             BoardCounters.in(metrics),
             new BoardMemory(
                 heap, liveness, clock, metrics, this::forgetOldOutcomes, tellLanesOfHeap),
-            new HistoryStore(archive, log, new HistoryBudget(heap), clock),
+            new HistoryStore(archive, log, new HistoryBudget(heap), heap.copyRoom(), clock),
+            new SlowReads(clock),
             board -> historyListener.accept(board),
             new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock));
   }

@@ -32,12 +32,17 @@ final class ChangePublisher implements BoardContent.Observer {
   }
 
   @Override
+  public void beforeEdit(BoardContent content) {
+    history.beforeEdit(content);
+  }
+
+  @Override
   public void onApplied(BoardContent content, EditPart part) {
     // An edit that is recorded must have the hash that any earlier delivery gave it.
     StateHash hash =
         history.isBeingImported(content.seq()) ? content.state().hash() : content.hashAsLogged();
     long storedView = content.storedView(view);
-    history.onApplied(content.seq(), content.editMillis(), hash, storedView, part);
+    history.onApplied(content, hash, storedView, part);
     if (watchers.size() > 0) {
       watchers.onEdit(
           part.toEvent(content.name(), content.seq(), hash, storedView, content.editMillis()));

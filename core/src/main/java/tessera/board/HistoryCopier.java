@@ -367,7 +367,7 @@ public final class HistoryCopier {
         }
         if (answer instanceof Answer.Edits edits && !edits.events().isEmpty()) {
           peers.add(0, peers.remove(asked));
-          history.addCopies(edits.events());
+          history.addCopies(edits);
           onCopied();
           return;
         }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
-import tessera.api.HistoryGaps;
 import tessera.api.Request;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.EditHistory;
@@ -30,6 +29,13 @@ final class ReadHandler {
   /** A read that waits for the holds that were made up to the given logical time. */
   private record BehindHolds(
       long id, long clock, boolean evenIfSealed, Consumer<Consumer<Answer>> then) {}
+
+  /** Who reads a page of history. All but clients get its bases. */
+  private enum Reader {
+    CLIENT,
+    BACKUP,
+    PEER
+  }
 
   private final Board board;
   private final EditHistory history;
@@ -176,31 +182,35 @@ final class ReadHandler {
    * one is available. An empty page means the end, and is never given without one.
    */
   void history(Request.History request, Consumer<Answer> answer) {
-    history(request, false, answer);
+    history(request, Reader.CLIENT, answer);
   }
 
   void shareHistory(Request.History request, Consumer<Answer> answer) {
-    history(request, true, answer);
+    history(request, Reader.PEER, answer);
   }
 
-  private void history(Request.History request, boolean isForPeer, Consumer<Answer> answer) {
+  void historyForBackup(Request.History request, Consumer<Answer> answer) {
+    history(request, Reader.BACKUP, answer);
+  }
+
+  private void history(Request.History request, Reader reader, Consumer<Answer> answer) {
     if (!admit(answer)) {
       return;
     }
     long id = lastId;
     if (editsAfter(history.jumps().skipGapsAfter(request.after())) >= request.limit()
         || board.isStalled()) {
-      readPage(id, request, isForPeer, false);
+      readPage(id, request, reader, false);
     } else {
       board
           .group()
           .afterBarrier(
-              () -> readPage(id, request, isForPeer, true),
-              () -> readPage(id, request, isForPeer, false));
+              () -> readPage(id, request, reader, true),
+              () -> readPage(id, request, reader, false));
     }
   }
 
-  private void readPage(long id, Request.History request, boolean isForPeer, boolean current) {
+  private void readPage(long id, Request.History request, Reader reader, boolean current) {
     boolean canAnswer = board.canAnswer();
     long after = history.jumps().skipGapsAfter(request.after());
     long count = Math.min(request.limit(), editsAfter(after));
@@ -208,7 +218,7 @@ final class ReadHandler {
       finish(id, Answer.Invalid.inGap(history.jumps().lastSeqUpTo(after)));
     } else if (!canAnswer || (count <= 0 && !current)) {
       finish(id, board.refusal());
-    } else if (request.after() > board.seq() && !isForPeer) {
+    } else if (request.after() > board.seq() && reader != Reader.PEER) {
       finish(id, Answer.Invalid.aheadOf(board.seq()));
     } else if (count <= 0) {
       finish(id, new Answer.Edits(List.of()));
@@ -229,18 +239,33 @@ final class ReadHandler {
           page ->
               finish(
                   id,
-                  board.canAnswer() ? answerOf(page, request, after, isForPeer) : board.refusal()));
+                  board.canAnswer()
+                      ? answerOf(page, request, after, reader, current)
+                      : board.refusal()));
     }
   }
 
   private Answer answerOf(
-      HistoryPage page, Request.History request, long after, boolean isForPeer) {
+      HistoryPage page, Request.History request, long after, Reader reader, boolean current) {
     return switch (page.outcome()) {
-      case FOUND -> new Answer.Edits(page.events());
-      case GONE -> isForPeer ? history.lackAfter(after) : gone(request, after);
-      case MISSING -> isForPeer ? history.lackAfter(after) : BoardRefusals.stillCopying();
+      case FOUND ->
+          reader == Reader.CLIENT
+              ? new Answer.Edits(page.events(), Map.of(), nextAfter(page, current))
+              : new Answer.Edits(page.events(), page.bases(), Answer.Edits.END);
+      case GONE ->
+          reader == Reader.PEER
+              ? history.lackAfter(after)
+              : history.gapAfter(request.after(), history.jumps().ordinalOf(board.seq()));
+      case MISSING ->
+          reader == Reader.PEER ? history.lackAfter(after) : BoardRefusals.stillCopying();
       case UNREADABLE -> BoardRefusals.overloaded("this server cannot read the history just now");
     };
+  }
+
+  private long nextAfter(HistoryPage page, boolean current) {
+    long last = page.events().get(page.events().size() - 1).seq();
+    boolean isEnd = current && history.jumps().skipGapsAfter(last) >= board.seq();
+    return isEnd || !history.servesPast() ? Answer.Edits.END : last;
   }
 
   /** Counts the edits that follow this {@code seq} without a gap. */
@@ -273,15 +298,5 @@ final class ReadHandler {
     if (answer != null) {
       answer.accept(result);
     }
-  }
-
-  private Answer gone(Request.History request, long after) {
-    long last =
-        Math.min(history.lackAfter(after).lastOrdinal(), history.jumps().ordinalOf(board.seq()));
-    long before = history.jumps().ordinalOf(after);
-    boolean isLost =
-        history.gaps().ranges().stream().anyMatch(it -> it.last() > before && it.after() < last);
-    return HistoryGaps.ofBoard(
-        request.after() + 1, history.jumps().seqOf(last), history.oldestSeq(), isLost);
   }
 }

@@ -9,6 +9,8 @@ import tessera.api.Request;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Retention;
 import tessera.base.Formats;
+import tessera.board.history.BaseSchedule;
+import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.board.multiboard.CommitParticipant;
 
@@ -64,7 +66,13 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
     }
     long agreedMillis = resources.majorityClock().agreedMillis(board.group().roster());
     long nowMillis = Math.min(resources.clock().wallMillis(), agreedMillis);
-    return new Retention(DAYS.toMillis(board.machine().retainDays()), nowMillis, true);
+    long keepMillis = DAYS.toMillis(board.machine().retainDays());
+    BoardContent content = board.machine().content();
+    if (content.keepsPast() && content.timeMillis() >= nowMillis - keepMillis) {
+      // While any edit stays, whole days expire. The others of its day would lose their base.
+      nowMillis = BaseSchedule.startOfDay(board.name(), nowMillis);
+    }
+    return new Retention(keepMillis, nowMillis, true);
   }
 
   @Override

@@ -198,7 +198,7 @@ public final class Salvage {
     if (step instanceof BackupRequest.Load load) {
       requireNonNull(upload).load(load);
     } else if (step instanceof BackupRequest.LoadHistory load) {
-      requireNonNull(upload).history().load(load, jumps, unused -> {});
+      requireNonNull(upload).history().load(load, format, jumps, unused -> {});
     } else {
       BoardStateMachine opened = requireNonNull(upload).open(format, apps, observer, unused -> {});
       if (opened != null) {

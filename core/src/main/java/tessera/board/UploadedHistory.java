@@ -7,6 +7,7 @@ import tessera.api.BackupRequest;
 import tessera.api.HistoryItem;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.board.machine.SeqJumps;
 
@@ -19,6 +20,9 @@ import tessera.board.machine.SeqJumps;
 final class UploadedHistory {
   /** Several times the largest edit. */
   private static final int MAX_ITEM_BYTES = 8 << 20;
+
+  /** The same for an edit with the largest base. */
+  private static final int MAX_BASED_ITEM_BYTES = 24 << 20;
 
   private enum Phase {
     LOADING,
@@ -41,7 +45,8 @@ final class UploadedHistory {
     return lastSeq;
   }
 
-  void load(BackupRequest.LoadHistory load, SeqJumps jumps, Consumer<HistoryItem> items) {
+  void load(
+      BackupRequest.LoadHistory load, int format, SeqJumps jumps, Consumer<HistoryItem> items) {
     if (load.offset() != size) {
       return;
     }
@@ -49,7 +54,7 @@ final class UploadedHistory {
     ByteBuffer rest = ByteBuffer.allocate(unparsed.length + load.piece().length);
     rest.put(unparsed).put(load.piece()).flip();
     try {
-      while (phase == Phase.LOADING && hasItem(rest)) {
+      while (phase == Phase.LOADING && hasItem(rest, format)) {
         byte[] bytes = new byte[rest.getInt()];
         rest.get(bytes);
         items.accept(follow(HistoryItem.fromBytes(load.board(), bytes), jumps));
@@ -61,9 +66,9 @@ final class UploadedHistory {
     unparsed = Arrays.copyOfRange(rest.array(), rest.position(), end);
   }
 
-  private static boolean hasItem(ByteBuffer rest) {
+  private static boolean hasItem(ByteBuffer rest, int format) {
     int length = rest.remaining() < Integer.BYTES ? 0 : rest.getInt(rest.position());
-    if (length < 0 || length > MAX_ITEM_BYTES) {
+    if (length < 0 || length > (format < Formats.BASES ? MAX_ITEM_BYTES : MAX_BASED_ITEM_BYTES)) {
       throw new MalformedException("no item of a history is so long");
     }
     return rest.remaining() >= Integer.BYTES + length;

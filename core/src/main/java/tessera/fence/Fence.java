@@ -14,6 +14,7 @@ import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.KeptCopyName;
+import tessera.api.PastRequest;
 import tessera.api.Request;
 import tessera.api.Siblings;
 import tessera.api.Standing;
@@ -133,6 +134,7 @@ public final class Fence implements DirectoryMirror.Listener {
         || request instanceof Request.ReadCut
         || request instanceof Request.CreateBoard
         || request instanceof Request.Retention
+        || request instanceof PastRequest
         || request instanceof BackupRequest
         || request instanceof Command.Resize;
   }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EraId;
 import tessera.api.KeptCopyName;
+import tessera.api.PastRequest;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.Formats;
@@ -23,6 +24,8 @@ record EraRequests(ClusterInspector inspector, BoardResolver resolver) {
   static Request.@Nullable EraCheck checkBefore(Request request) {
     if (request instanceof Request.Read read && read.era() != null) {
       return new Request.EraCheck(read.board(), read.era(), read.atLeast().orElse(0));
+    } else if (request instanceof PastRequest.Filter filter && filter.era() != null) {
+      return new Request.EraCheck(filter.board(), filter.era(), Math.max(0, filter.after()));
     }
     return request instanceof Request.History page && page.era() != null
         ? new Request.EraCheck(page.board(), page.era(), page.after())
@@ -34,6 +37,8 @@ record EraRequests(ClusterInspector inspector, BoardResolver resolver) {
     boolean isShared = checked instanceof Answer.Reached;
     if (request instanceof Request.History page) {
       return isShared ? new Request.History(page.board(), page.after(), page.limit()) : null;
+    } else if (request instanceof PastRequest.Filter) {
+      return isShared ? request : null;
     }
     var read = (Request.Read) request;
     return isShared || checked.equals(Answer.Invalid.OTHER_ERA)

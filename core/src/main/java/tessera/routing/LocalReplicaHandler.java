@@ -6,6 +6,7 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
+import tessera.api.PastRequest;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -129,6 +130,8 @@ final class LocalReplicaHandler {
       board.read(read, given -> answer.accept(unlessFenced(board, read, given)));
     } else if (request instanceof Request.History history) {
       board.history(history, answer);
+    } else if (request instanceof PastRequest past) {
+      board.past(past, given -> answer.accept(unlessFenced(board, past, given)));
     } else if (request instanceof Request.EraCheck check) {
       board.checkEra(check, answer);
     } else if (request instanceof Request.Retention retention) {
@@ -203,6 +206,8 @@ final class LocalReplicaHandler {
       return read.board().equals(name);
     } else if (request instanceof Request.History history) {
       return history.board().equals(name);
+    } else if (request instanceof PastRequest past) {
+      return past.board().equals(name);
     } else if (request instanceof Request.EraCheck check) {
       return check.board().equals(name);
     } else if (request instanceof Request.Retention retention) {

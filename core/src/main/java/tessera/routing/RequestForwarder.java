@@ -10,6 +10,7 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.HistoryGaps;
 import tessera.api.MultiBoardStep;
+import tessera.api.PastRequest;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.StallDetector;
@@ -441,7 +442,7 @@ final class RequestForwarder {
         finish(
             new Answer.Unknown(route.board() + " has not told the edit's outcome: send it again"),
             null);
-      } else if (request instanceof Request.History
+      } else if ((request instanceof Request.History || request instanceof PastRequest)
           && goneAnswers > 0
           && !(answer instanceof Answer.Invalid invalid && !invalid.isGoneHere())
           && goneAnswers < route.roster().size()) {

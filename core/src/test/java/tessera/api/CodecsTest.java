@@ -212,6 +212,13 @@ class CodecsTest {
             new MultiBoardStep.Release("south", 5),
             new MultiBoardStep.Commit("south", new EditId("ines", "tab", 3), 5, 8),
             new MultiBoardStep.Release("south", new EditId("ines", "tab", 3), 5, 2),
+            new PastRequest.AtSeq("north", 41),
+            new PastRequest.AsOf("north", 1_799),
+            new PastRequest.Oldest("north", 3),
+            new PastRequest.Present("north"),
+            new PastRequest.Reach("north"),
+            new PastRequest.WithBases("north", 41, 9),
+            new PastRequest.Filter("north", -1, 9, 1_799, -1, "ines", "c17", true, null),
             new MultiBoardStep.Remind("north", ID, 1_799, "south", 5, 7, 4)));
   }
 
@@ -224,6 +231,8 @@ class CodecsTest {
         List.of(
             new Answer.Confirmed(Map.of("north", 42L, "south", 7L)),
             new Answer.Rejected("south", 6, "overlap", "with Aurora"),
+            new Answer.Edits(List.of(), Map.of(7L, new byte[] {1, 2}), 9),
+            new Answer.Past("north", "json", 41, StateHash.ZERO, 1_799, new byte[] {'1'}),
             new Answer.Refused(Answer.Refused.Reason.CATCHING_UP, "soon", 100),
             new Answer.Unknown("lost"),
             new Answer.Invalid(Answer.Invalid.Reason.GONE, "too old"),

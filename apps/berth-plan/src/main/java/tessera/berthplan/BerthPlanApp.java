@@ -7,16 +7,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
+import tessera.app.DiffingApp;
 import tessera.app.HashingApp;
 import tessera.app.PrefetchingApp;
 import tessera.app.Rejection;
+import tessera.app.SearchingApp;
 import tessera.app.State;
 import tessera.app.StateHash;
 
 /** The app named {@code berth-plan}. */
-public final class BerthPlanApp implements HashingApp, PrefetchingApp {
+public final class BerthPlanApp implements HashingApp, PrefetchingApp, DiffingApp, SearchingApp {
   @Override
   public String name() {
     return "berth-plan";
@@ -75,8 +78,32 @@ public final class BerthPlanApp implements HashingApp, PrefetchingApp {
     return Prefetch.ofCalls(states, messages);
   }
 
-  private static State fill(BerthPlan plan, Parser.Contents contents) {
+  @Override
+  public List<byte[]> diff(byte[] fromJson, byte[] toJson, int maxStepBytes) {
+    Parser.Contents to = Parser.plan(toJson, "state", false);
+    var unused = fill(new BerthPlan(), to);
+    return new PlanDiff(Parser.plan(fromJson, "state", true), to).steps(maxStepBytes);
+  }
 
+  @Override
+  public Predicate<byte[]> touches(String item) {
+    Utf8Text id = Utf8Text.of(item);
+    return opsJson ->
+        Parser.ops(opsJson).stream()
+            .anyMatch(op -> op instanceof Op.OnCall on && on.id().equals(id));
+  }
+
+  @Override
+  public List<Match> find(State state, Search search, int limit) {
+    return new CallSearch(search).in(((BerthPlan) state).calls(), limit);
+  }
+
+  @Override
+  public boolean mayAddMatch(byte[] opsJson, Search search) {
+    return Parser.ops(opsJson).stream().anyMatch(new CallSearch(search)::mayBeWrittenBy);
+  }
+
+  static State fill(BerthPlan plan, Parser.Contents contents) {
     // Once the equipment is in the plan, the calls need no provisional numbers for it.
     commit(plan, draft -> draft.equip(contents.equipment()));
     commit(plan, draft -> draft.evaluate(contents.calls()));

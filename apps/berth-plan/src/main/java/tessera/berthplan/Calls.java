@@ -3,6 +3,7 @@ package tessera.berthplan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import tessera.app.StateHash;
 
 /** A plan's calls, each a {@link PackedCall}, by their ids. */
@@ -67,6 +68,19 @@ final class Calls extends PackedHashTable {
     }
     all.sort((one, other) -> one.id().compareTo(other.id()));
     return all;
+  }
+
+  /** Works like {@link #inOrderOfId} for some calls, and unpacks none of another vessel. */
+  List<Call> thoseWith(Predicate<Utf8Text> vessel, Predicate<Call> test) {
+    var found = new ArrayList<Call>();
+    for (int slot : slots()) {
+      if (vessel.test(PackedCall.nameAt(bytes(), PackedCall.vesselOf(bytes(), offsetOf(slot))))) {
+        found.add(PackedCall.read(bytes(), offsetOf(slot), startOf(slot), endOf(slot)));
+      }
+    }
+    found.removeIf(test.negate());
+    found.sort((one, other) -> one.id().compareTo(other.id()));
+    return found;
   }
 
   void reserveFor(List<Call> calls) {

@@ -1,6 +1,9 @@
 package tessera.jsondoc;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.ByteArrayOutputStream;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
@@ -41,6 +44,16 @@ record Container(boolean isArray, EntryTree entries, StateHash hash) implements 
   @Nullable Container remove(String token) {
     int index = indexOf(token);
     return index < 0 ? null : of(isArray, entries.remove(index));
+  }
+
+  /** Gives each member with its name, or each element with its index. */
+  void forEachChild(BiConsumer<String, Value> action) {
+    var index = new int[1];
+    entries.forEach(
+        entry ->
+            action.accept(
+                isArray ? Integer.toString(index[0]++) : requireNonNull(entry.name()),
+                entry.value()));
   }
 
   @Override

@@ -53,6 +53,10 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
     return rejection.isPresent() ? rejection.get() : new HeldPatch(opsJson.clone(), draft);
   }
 
+  Value root() {
+    return root;
+  }
+
   @Override
   public StateHash hash() {
     return root.hash();

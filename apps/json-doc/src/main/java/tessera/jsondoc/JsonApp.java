@@ -1,11 +1,14 @@
 package tessera.jsondoc;
 
-import tessera.app.App;
+import java.util.List;
+import java.util.function.Predicate;
 import tessera.app.BadInputException;
+import tessera.app.DiffingApp;
+import tessera.app.SearchingApp;
 import tessera.app.State;
 
 /** The app named {@code json}. Its {@code init} is the document, and an edit is a patch. */
-public final class JsonApp implements App {
+public final class JsonApp implements DiffingApp, SearchingApp {
   @Override
   public String name() {
     return "json";
@@ -13,11 +16,15 @@ public final class JsonApp implements App {
 
   @Override
   public State create(byte[] initJson) {
-    Value root = Parser.document(initJson);
+    return new Document(rootOf(initJson));
+  }
+
+  private static Value rootOf(byte[] json) {
+    Value root = Parser.document(json);
     if (root.size() > Document.MAX_SIZE) {
       throw new BadInputException("the document is too large");
     }
-    return new Document(root);
+    return root;
   }
 
   @Override
@@ -28,5 +35,32 @@ public final class JsonApp implements App {
   @Override
   public void validate(byte[] opsJson) {
     Parser.recent().get(opsJson);
+  }
+
+  @Override
+  public List<byte[]> diff(byte[] fromJson, byte[] toJson, int maxStepBytes) {
+    return DocumentDiff.between(rootOf(fromJson), rootOf(toJson), maxStepBytes);
+  }
+
+  @Override
+  public Predicate<byte[]> touches(String item) {
+    Pointer place = Pointer.parse(item);
+    return opsJson -> Parser.patch(opsJson).stream().anyMatch(op -> op.changes(place));
+  }
+
+  @Override
+  public List<Match> find(State state, Search search, int limit) {
+    return DocumentSearch.in(((Document) state).root(), search, limit);
+  }
+
+  /** Only a whole object that a patch brings counts, as when a call moves to this board. */
+  @Override
+  public boolean mayAddMatch(byte[] opsJson, Search search) {
+    return Parser.patch(opsJson).stream()
+        .anyMatch(
+            op ->
+                op instanceof Op.WithValue it
+                    && !(op instanceof Op.Test)
+                    && !DocumentSearch.in(it.value(), search, 1).isEmpty());
   }
 }

@@ -2,6 +2,13 @@ package tessera.jsondoc;
 
 /** One operation of RFC 6902. */
 sealed interface Op {
+  Pointer path();
+
+  default boolean changes(Pointer place) {
+    return !(this instanceof Test)
+        && (path().overlaps(place) || (this instanceof Move move && move.from().overlaps(place)));
+  }
+
   /** An operation that brings a value of its own. */
   sealed interface WithValue extends Op {
     Value value();

@@ -31,6 +31,16 @@ record Pointer(String text, List<String> tokens) {
     return new Pointer(text, tokens);
   }
 
+  /** Returns the text of the pointer to a member or an element. */
+  static String below(String parent, String token) {
+    return parent + "/" + token.replace("~", "~0").replace("/", "~1");
+  }
+
+  /** Returns whether a change at one of the two places can be a change at the other. */
+  boolean overlaps(Pointer other) {
+    return text.equals(other.text) || isInside(other) || other.isInside(this);
+  }
+
   boolean isRoot() {
     return tokens.isEmpty();
   }

@@ -1,8 +1,10 @@
 package tessera.board.history;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Event;
+import tessera.api.EventCodec;
 import tessera.app.StateHash;
 import tessera.archive.Entry;
 import tessera.base.Decoder;
@@ -12,16 +14,31 @@ import tessera.board.machine.EditPart;
 /**
  * Encodes an applied edit as an entry of the archive. The entry has neither the board's name nor
  * the edit's {@code seq}, because an accepted loss can change both. Its layout suits {@link
- * tessera.archive.Columns}.
+ * tessera.archive.Columns}. An entry with a {@link Base} has that between its hash and its head.
  */
 final class ArchivedEdit {
   /** The most that an entry takes beside its operations, unless it has unusually long names. */
   private static final int ENVELOPE_BYTES = 128;
 
+  private static final int HASH_BYTES = 2 * Long.BYTES;
+
+  /** Stands in the place of the head's length, which is never 0. */
+  private static final int HAS_BASE = 0;
+
   private ArchivedEdit() {}
 
   static Encoder write(StateHash hash, long view, EditPart part, Encoder out) {
-    int head = out.fixed64(hash.high()).fixed64(hash.low()).size();
+    return writeAfterHash(view, part, out.fixed64(hash.high()).fixed64(hash.low()));
+  }
+
+  static Encoder write(StateHash hash, long view, EditPart part, byte[] base) {
+    var out = new Encoder(ENVELOPE_BYTES + part.opsJson().length + base.length);
+    out.fixed64(hash.high()).fixed64(hash.low()).number(HAS_BASE).bytes(base);
+    return writeAfterHash(view, part, out);
+  }
+
+  private static Encoder writeAfterHash(long view, EditPart part, Encoder out) {
+    int head = out.size();
     part.id().write(out.number(0).number(view));
     out.number(part.with().size());
     for (int i = 0; i < part.with().size(); i++) {
@@ -36,8 +53,26 @@ final class ArchivedEdit {
     return new Entry(ordinal, millis, out.buffer(), 0, out.size());
   }
 
-  static Entry toEntry(long ordinal, Event.Edit edit) {
-    return toEntry(ordinal, edit.timeMillis(), edit.hash(), edit.storedView(), partOf(edit));
+  static Entry toEntry(long ordinal, Event.Edit edit, byte @Nullable [] base) {
+    if (base == null) {
+      return toEntry(ordinal, edit.timeMillis(), edit.hash(), edit.storedView(), partOf(edit));
+    }
+    Encoder out = write(edit.hash(), edit.storedView(), partOf(edit), base);
+    return new Entry(ordinal, edit.timeMillis(), out.buffer(), 0, out.size());
+  }
+
+  static StateHash hashOf(Entry entry) {
+    return EventCodec.readHash(entry.content());
+  }
+
+  static boolean hasBase(Entry entry) {
+    return entry.length() > HASH_BYTES && entry.bytes()[entry.offset() + HASH_BYTES] == HAS_BASE;
+  }
+
+  /** Returns the base of an entry that {@link #hasBase}. */
+  static byte[] baseOf(Entry entry) {
+    int skipped = HASH_BYTES + 1;
+    return new Decoder(entry.bytes(), entry.offset() + skipped, entry.length() - skipped).bytes();
   }
 
   static EditPart partOf(Event.Edit edit) {
@@ -51,7 +86,10 @@ final class ArchivedEdit {
 
   static Event.Edit read(Decoder in, String board, long seq, long timeMillis) {
     var hash = new StateHash(in.fixed64(), in.fixed64());
-    in.number(); // The head's length.
+    if (in.number() == HAS_BASE) {
+      in.skipBytes();
+      in.number(); // The head's length.
+    }
     long view = in.number();
     EditId id = EditId.read(in);
     List<String> with = in.list(Decoder::string);

@@ -1,12 +1,15 @@
 package tessera.board.history;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.HistoryGaps;
 import tessera.api.HistoryItem;
 import tessera.api.Request;
 import tessera.app.StateHash;
@@ -18,6 +21,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.board.history.HistoryPage.Outcome;
+import tessera.board.machine.BoardContent;
 import tessera.board.machine.EditPart;
 import tessera.board.machine.SeqJumps;
 import tessera.group.api.Group;
@@ -48,6 +52,11 @@ public final class EditHistory {
 
   // This is replicated state.
   private final SeqJumps jumps = new SeqJumps();
+
+  private BaseSchedule schedule = new BaseSchedule();
+
+  /** Whether a base was prepared for the edit that is being applied. */
+  private boolean isBasePrepared;
 
   private long lastInSnapshot;
   private long lastTrusted;
@@ -87,7 +96,7 @@ public final class EditHistory {
 
   /** Reads the objects that {@link #onApplied} needs. */
   public long prefetch() {
-    return stream.lineage() + jumps.lastEnd();
+    return stream.lineage() + jumps.lastEnd() + schedule.lastMillis();
   }
 
   public SeqJumps jumps() {
@@ -99,15 +108,42 @@ public final class EditHistory {
     return upgrade != null && upgrade.covers(jumps.ordinalOf(seq));
   }
 
-  public void onApplied(long seq, long timeMillis, StateHash hash, long view, EditPart part) {
+  /** Is told of each edit that may change the content, while the former state can still be kept. */
+  public void beforeEdit(BoardContent content) {
+    long digest = content.knownDigest();
+    isBasePrepared = content.keepsPast() && schedule.isDue(digest, content.editMillis());
+    if (isBasePrepared) {
+      store.baseMaker().prepare(content, schedule.lastMillis(), !schedule.isNeeded(digest));
+    }
+  }
+
+  public void onApplied(BoardContent content, StateHash hash, long view, EditPart part) {
+    BaseMaker.Made base = isBasePrepared ? store.baseMaker().take(content) : null;
+    isBasePrepared = false;
+    if (base != null) {
+      schedule.onBase(content, base.stateBytes());
+    }
+    if (content.keepsPast()) {
+      schedule.onApplied(content, jumps.ordinalOf(content.seq()), part.opsJson().length);
+    }
+    append(
+        content.seq(), content.editMillis(), hash, view, part, base == null ? null : base.bytes());
+  }
+
+  private void append(
+      long seq, long millis, StateHash hash, long view, EditPart part, byte @Nullable [] base) {
     if (!isBeingImported(seq)) {
       stream.append(
-          jumps.ordinalOf(seq), timeMillis, ArchivedEdit.write(hash, view, part, store.scratch()));
+          jumps.ordinalOf(seq),
+          millis,
+          base == null
+              ? ArchivedEdit.write(hash, view, part, store.scratch())
+              : ArchivedEdit.write(hash, view, part, base));
     }
   }
 
   /** Adds the next item of a backup's history. The edits that it passes over are missing. */
-  public void addRestored(HistoryItem item) {
+  public void addRestored(HistoryItem item, int format) {
     long held = stream.last();
     long reached = jumps.ordinalOf(item.after());
     if (held == 0) {
@@ -119,8 +155,13 @@ public final class EditHistory {
     }
     if (item instanceof HistoryItem.Applied applied) {
       Event.Edit edit = applied.edit();
-      onApplied(
-          edit.seq(), edit.timeMillis(), edit.hash(), edit.storedView(), ArchivedEdit.partOf(edit));
+      append(
+          edit.seq(),
+          edit.timeMillis(),
+          edit.hash(),
+          edit.storedView(),
+          ArchivedEdit.partOf(edit),
+          format >= Formats.BASES ? applied.base() : null);
     }
   }
 
@@ -130,10 +171,11 @@ public final class EditHistory {
   }
 
   /** Writes the history's part of a snapshot at this {@code seq}, which may become a checkpoint. */
-  public void write(Encoder out, long seq) {
+  public void write(Encoder out, long seq, int format) {
     lastInSnapshot = jumps.ordinalOf(seq);
     stream.protect();
     jumps.write(out);
+    schedule.write(out, format);
   }
 
   /** Returns whether a checkpoint may pass the edits so far. See {@link ArchiveStream#protect}. */
@@ -170,6 +212,7 @@ public final class EditHistory {
   /** Reads the history's part of a snapshot. The result must then be told the snapshot's seq. */
   public LongConsumer restore(Decoder in, long format) {
     OpenBatch old = read(in, format, jumps);
+    schedule = BaseSchedule.read(in, format);
     return seq -> onRestored(seq, old);
   }
 
@@ -205,6 +248,7 @@ public final class EditHistory {
   public static SeqJumps skip(Decoder in, long format) {
     var jumps = new SeqJumps();
     read(in, format, jumps);
+    BaseSchedule.read(in, format);
     return jumps;
   }
 
@@ -226,7 +270,7 @@ public final class EditHistory {
   }
 
   /** Returns a number that every accepted loss changes. */
-  private long lineage() {
+  long lineage() {
     return jumps.skippedUpTo(Long.MAX_VALUE);
   }
 
@@ -271,6 +315,16 @@ public final class EditHistory {
     return new Answer.Lacking(stream.lackingThrough(ordinal), stream.isGone(ordinal));
   }
 
+  /** Tells a client how far the gap reaches that follows this {@code seq}, up to an ordinal. */
+  public Answer gapAfter(long seq, long lastOrdinal) {
+    long after = jumps.skipGapsAfter(seq);
+    long last = Math.min(lackAfter(after).lastOrdinal(), lastOrdinal);
+    long before = jumps.ordinalOf(after);
+    boolean isLost =
+        gaps().ranges().stream().anyMatch(it -> it.last() > before && it.after() < last);
+    return HistoryGaps.ofBoard(seq + 1, jumps.seqOf(last), oldestSeq(), isLost);
+  }
+
   /** Frees what could only have supplied missing edits. */
   public void onNothingMissing() {
     // An image may yet make a kept copy of this replica's past.
@@ -308,13 +362,18 @@ public final class EditHistory {
   }
 
   /** Adds consecutive edits that a peer has sent, of which there is at least one. */
-  public void addCopies(List<Event.Edit> events) {
+  public void addCopies(Answer.Edits page) {
+    List<Event.Edit> events = page.events();
     long first = jumps.ordinalOf(events.get(0).seq());
     if (lost().contains(first)) {
       stream.unmarkLostAfter(first - 1); // The peer's files are back, and may have the rest too.
     }
     stream.supply(
-        events.stream().map(it -> ArchivedEdit.toEntry(jumps.ordinalOf(it.seq()), it)).toList());
+        events.stream()
+            .map(
+                it ->
+                    ArchivedEdit.toEntry(jumps.ordinalOf(it.seq()), it, page.bases().get(it.seq())))
+            .toList());
   }
 
   /** Returns the {@link #lost} ordinals that no member has discarded for their age or for room. */
@@ -423,6 +482,11 @@ public final class EditHistory {
     return store.readFromPeers(this, group, page, done);
   }
 
+  /** Returns whether the cluster's format has the answers that give the past. */
+  public boolean servesPast() {
+    return store.log().format() >= Formats.BASES;
+  }
+
   /** Returns whether so many reads wait on this server that a request should be refused. */
   public boolean isCrowded() {
     return budget().isCrowded(this);
@@ -430,6 +494,34 @@ public final class EditHistory {
 
   HistoryBudget budget() {
     return store.budget();
+  }
+
+  HistoryStore store() {
+    return store;
+  }
+
+  ArchiveStream stream() {
+    return stream;
+  }
+
+  BaseSchedule schedule() {
+    return schedule;
+  }
+
+  /** Says why a read has not found this edit. */
+  Outcome lackOf(long ordinal) {
+    counters.historyMisses().increment();
+    return stream.isGone(ordinal) || lost().contains(ordinal) ? Outcome.GONE : Outcome.MISSING;
+  }
+
+  /** A page may begin in the log of an earlier release, and go on in the archive. */
+  void fill(EntryPage page, Runnable done, Runnable failed) {
+    Runnable readArchive = () -> stream.read(page, done, failed);
+    if (upgrade != null && upgrade.covers(page.last() + 1) && !page.isFull()) {
+      upgrade.read(page, () -> fill(page, done, failed), readArchive, failed);
+    } else {
+      readArchive.run();
+    }
   }
 
   private final class PageRead implements HistoryBudget.Read {
@@ -460,21 +552,8 @@ public final class EditHistory {
       if (!isWanted.getAsBoolean()) {
         return false;
       }
-      readMore();
+      fill(page, this::onRead, this::onUnreadable);
       return true;
-    }
-
-    /** A page may begin in the log of an earlier release, and go on in the archive. */
-    private void readMore() {
-      if (upgrade != null && upgrade.covers(page.last() + 1) && !page.isFull()) {
-        upgrade.read(page, this::readMore, this::readArchive, this::onUnreadable);
-      } else {
-        readArchive();
-      }
-    }
-
-    private void readArchive() {
-      stream.read(page, this::onRead, this::onUnreadable);
     }
 
     private void onUnreadable() {
@@ -486,15 +565,18 @@ public final class EditHistory {
       if (askedLineage != lineage()) {
         finish(HistoryPage.empty(Outcome.UNREADABLE)); // The edits may have other numbers now.
       } else if (entries.isEmpty()) {
-        counters.historyMisses().increment();
-        boolean isGone = stream.isGone(after + 1) || lost().contains(after + 1);
-        finish(HistoryPage.empty(isGone ? Outcome.GONE : Outcome.MISSING));
+        finish(HistoryPage.empty(lackOf(after + 1)));
       } else {
         List<Event.Edit> events =
             entries.stream()
                 .map(it -> ArchivedEdit.toEvent(it, board, afterSeq + it.ordinal() - after))
                 .toList();
-        finish(new HistoryPage(events, Outcome.FOUND));
+        Map<Long, byte[]> bases =
+            entries.stream()
+                .filter(ArchivedEdit::hasBase)
+                .collect(
+                    Collectors.toMap(it -> afterSeq + it.ordinal() - after, ArchivedEdit::baseOf));
+        finish(new HistoryPage(events, bases, Outcome.FOUND));
       }
     }
 

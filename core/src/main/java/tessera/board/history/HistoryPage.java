@@ -1,10 +1,15 @@
 package tessera.board.history;
 
 import java.util.List;
+import java.util.Map;
 import tessera.api.Event;
 
-/** The result of reading a replica's history: consecutive edits, or why there are none. */
-public record HistoryPage(List<Event.Edit> events, Outcome outcome) {
+/**
+ * The result of reading a replica's history: consecutive edits, or why there are none.
+ *
+ * @param bases those that the edits carry, by {@code seq}
+ */
+public record HistoryPage(List<Event.Edit> events, Map<Long, byte[]> bases, Outcome outcome) {
   public static final int MAX_EDITS = 4_096;
 
   /** A page ends with the edit that brings it to this size. */
@@ -19,6 +24,10 @@ public record HistoryPage(List<Event.Edit> events, Outcome outcome) {
     MISSING,
     /** The disk cannot be read just now. */
     UNREADABLE
+  }
+
+  HistoryPage(List<Event.Edit> events, Outcome outcome) {
+    this(events, Map.of(), outcome);
   }
 
   static HistoryPage empty(Outcome outcome) {

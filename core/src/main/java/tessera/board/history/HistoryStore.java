@@ -15,6 +15,7 @@ import tessera.api.Event;
 import tessera.api.Request;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
+import tessera.base.CopyRoom;
 import tessera.base.Encoder;
 import tessera.group.api.Group;
 import tessera.group.api.SetAsideCopy;
@@ -46,9 +47,14 @@ public final class HistoryStore {
 
   private final Map<Integer, List<Found>> found;
   private final ImportQueue imports;
+  private final CopyRoom copyRoom;
+  private final BaseMaker baseMaker;
   private PeerPages peerPages = (group, page, done) -> done.accept(List.of());
 
-  public HistoryStore(Archive archive, Log log, HistoryBudget budget, Clock clock) {
+  public HistoryStore(
+      Archive archive, Log log, HistoryBudget budget, CopyRoom copyRoom, Clock clock) {
+    this.copyRoom = copyRoom;
+    this.baseMaker = new BaseMaker(copyRoom);
     this.archive = archive;
     this.log = log;
     this.budget = budget;
@@ -140,6 +146,14 @@ public final class HistoryStore {
 
   HistoryBudget budget() {
     return budget;
+  }
+
+  CopyRoom copyRoom() {
+    return copyRoom;
+  }
+
+  BaseMaker baseMaker() {
+    return baseMaker;
   }
 
   /** Returns an empty encoder, which is valid until the next call. */

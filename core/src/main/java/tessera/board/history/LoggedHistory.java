@@ -196,7 +196,7 @@ final class LoggedHistory {
           var entries = new ArrayList<Entry>();
           for (int i = 0; i < Math.min(events.size(), last - after); i++) {
             var in = new Decoder(events.get(i));
-            entries.add(ArchivedEdit.toEntry(after + 1 + i, EventCodec.readUntimedEdit(in)));
+            entries.add(ArchivedEdit.toEntry(after + 1 + i, EventCodec.readUntimedEdit(in), null));
           }
           done.accept(new Found(entries, after + Math.max(1, entries.size()), entries.isEmpty()));
         });

@@ -29,6 +29,13 @@ public final class SeqJumps {
     jumps = Stream.concat(jumps.stream(), Stream.of(new Jump(keptSeq, nextSeq))).toList();
   }
 
+  /** Returns the gaps so far, for another thread. */
+  public SeqJumps copy() {
+    var copy = new SeqJumps();
+    copy.jumps = jumps;
+    return copy;
+  }
+
   int count() {
     return jumps.size();
   }

@@ -157,6 +157,9 @@ public final class Formats {
   /** A link may send jumbo datagrams, and probes for them with padding. */
   public static final int JUMBO_DATAGRAMS = 13;
 
+  /** Some edits in a history carry the state before them, and a board serves its past states. */
+  public static final int BASES = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -38,7 +38,7 @@ import tessera.board.machine.BoardRefusals;
  * others if that fails. Callbacks run on the thread that calls {@link #await}.
  */
 public final class HttpCluster implements ClusterClient, AutoCloseable {
-  private static final String PATH = "/v1/archival?timeoutMs=3000&copies=true";
+  private static final String PATH = "/v1/archival?timeoutMs=3000&copies=true&bases=true";
   private static final int CONNECT_MILLIS = 2_000;
   private static final int READ_MILLIS = 5_000;
   private static final long FIRST_PAUSE_MILLIS = 10;

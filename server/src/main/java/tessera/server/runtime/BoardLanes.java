@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tessera.api.PastRequest;
 import tessera.api.Request;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -76,6 +77,8 @@ final class BoardLanes {
       return laneFor(firstLocalBoardOf(edit.parts()));
     } else if (request instanceof Request.Read read) {
       return laneFor(read.board());
+    } else if (request instanceof PastRequest past) {
+      return laneFor(past.board());
     }
     return request instanceof Request.History history ? laneFor(history.board()) : 0;
   }

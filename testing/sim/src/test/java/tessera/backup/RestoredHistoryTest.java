@@ -26,6 +26,7 @@ import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.HistoryItem;
+import tessera.api.PastRequest;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
@@ -57,6 +58,12 @@ final class RestoredHistoryTest {
     restore(backUp(UnaryOperator.identity()), keepsSeqs);
     restore(backUp(UnaryOperator.identity()), keepsSeqs);
     assertHistory(longer);
+    for (Event.Edit edit : List.of(longer.get(0), longer.get(EDITS - 1), longer.get(EDITS))) {
+      assertThat(ask(new PastRequest.AtSeq("north", edit.seq())))
+          .hasFieldOrPropertyWithValue("hash", edit.hash());
+    }
+    assertThat(ask(new PastRequest.AsOf("north", longer.get(EDITS).timeMillis() - 1)))
+        .hasFieldOrPropertyWithValue("seq", (long) EDITS);
   }
 
   @Test

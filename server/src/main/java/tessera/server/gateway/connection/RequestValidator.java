@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EditId;
 import tessera.api.EraId;
+import tessera.api.PastRequest;
 import tessera.api.Presence;
 import tessera.api.Request;
 import tessera.api.StallDetector;
@@ -40,6 +41,7 @@ public record RequestValidator(Rights rights) {
   private static final int MAX_BOARDS = 8;
   private static final int MAX_AFFINITY_CHARS = 256;
   private static final long MAX_AHEAD_MILLIS = 60_000;
+  private static final int MAX_CONDITION_CHARS = 4_096;
   private static final int MIN_REPLICAS = 3;
   private static final int MAX_REPLICAS = 9;
   private static final int DEFAULT_HISTORY_EVENTS = 1_000;
@@ -171,8 +173,25 @@ public record RequestValidator(Rights rights) {
     return names;
   }
 
-  public Request.Read read(ClientRequest message) {
-    return new Request.Read(readable(message.board), optional(message.atLeast), eraOf(message));
+  public Request read(ClientRequest message) {
+    String board = readable(message.board);
+    if (message.seq == ABSENT && message.asOf == ABSENT) {
+      return new Request.Read(board, optional(message.atLeast), eraOf(message));
+    }
+    require(
+        message.atLeast == ABSENT && eraOf(message) == null,
+        "a read of the past takes neither \"atLeast\" nor \"era\"");
+    return stateOf(board, message.seq, message.asOf);
+  }
+
+  /** Returns the request for a board's state at a {@code seq}, at a time, or else at present. */
+  public PastRequest stateOf(@Nullable String id, long seq, long asOf) {
+    String board = readable(id);
+    require(seq == ABSENT || asOf == ABSENT, "give either \"seq\" or \"asOf\"");
+    if (seq != ABSENT) {
+      return new PastRequest.AtSeq(board, seq);
+    }
+    return asOf != ABSENT ? new PastRequest.AsOf(board, asOf) : new PastRequest.Present(board);
   }
 
   /** {@code POST /v1/reads}. */
@@ -185,19 +204,38 @@ public record RequestValidator(Rights rights) {
     return new Request.ReadCut(boards.stream().distinct().toList());
   }
 
-  public Request.History history(ClientRequest message) {
+  public Request history(ClientRequest message) {
     String board = readable(message.board);
     require(message.limit != 0, "\"limit\" must be 1 or more");
     long limit = message.limit == ABSENT ? DEFAULT_HISTORY_EVENTS : message.limit;
-    return new Request.History(
+    int count = (int) Math.min(limit, MAX_HISTORY_EVENTS);
+    if (message.since == ABSENT
+        && message.until == ABSENT
+        && message.subject == null
+        && message.item == null) {
+      return new Request.History(board, Math.max(0, message.after), count, eraOf(message));
+    }
+    return new PastRequest.Filter(
         board,
-        Math.max(0, message.after),
-        (int) Math.min(limit, MAX_HISTORY_EVENTS),
+        message.after,
+        count,
+        message.since,
+        message.until,
+        condition("subject", message.subject),
+        condition("item", message.item),
+        false,
         eraOf(message));
   }
 
-  public Request.Retention retention(ClientRequest message) {
-    return new Request.Retention(readable(message.board), 0);
+  private static String condition(String name, @Nullable String text) {
+    require(
+        text == null || (!text.isEmpty() && isText(text, MAX_CONDITION_CHARS)),
+        "\"" + name + "\" takes 1 to " + MAX_CONDITION_CHARS + " characters");
+    return text == null ? "" : text;
+  }
+
+  public PastRequest.Reach retention(ClientRequest message) {
+    return new PastRequest.Reach(readable(message.board));
   }
 
   /** Validates a change of a board's retention. The caller checks the right to make it. */

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.PastRequest;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -139,6 +140,7 @@ public final class ServiceBridge {
     return request instanceof Request.Read
         || request instanceof Request.ReadCut
         || request instanceof Request.History
+        || request instanceof PastRequest
         || (request instanceof Request.Retention retention && !retention.isChange())
         || request instanceof Command.Status
         || request instanceof Command.ListBoards

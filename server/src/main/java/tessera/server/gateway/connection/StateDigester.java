@@ -49,6 +49,8 @@ final class StateDigester {
   static Answer withSha256(Answer answer) {
     if (answer instanceof Answer.Found found) {
       return new Answer.Found(found.snapshot().withSha256());
+    } else if (answer instanceof Answer.Past past) {
+      return past.withSha256();
     }
     return answer instanceof Answer.Cut cut
         ? new Answer.Cut(cut.boards().stream().map(Event.Snapshot::withSha256).toList())

@@ -30,6 +30,7 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.EraMark;
+import tessera.api.PastRequest;
 import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -79,7 +80,7 @@ public final class HttpRoutes {
         curl -H "Authorization: Bearer $TOKEN" http://HOST:PORT/v1/placement
 
         PUT  /v1/boards/{id}           make a board
-        GET  /v1/boards/{id}           read it
+        GET  /v1/boards/{id}           read it, or its past with ?seq=N or ?asOf=T
         GET  /v1/boards/{id}/history   its edits, ?after=N&limit=M
         POST /v1/edits                 edit it
              /v1/ws                    all that, and watching, by WebSocket
@@ -396,7 +397,25 @@ public final class HttpRoutes {
       RequestValidator bearer = bearer();
       bearer.requireAdmin("change how long history is kept");
       ClientRequest message = message();
-      administer(bearer, RequestValidator.retain(message), message, HttpResponses::of);
+      submitRecorded(
+          bearer,
+          RequestValidator.retain(message),
+          message,
+          set -> {
+            if (set.answer() instanceof Report.Retention) {
+              showRetention(bearer.retention(message), set);
+            } else {
+              respond(HttpResponses.of(set));
+            }
+          });
+    }
+
+    /** The change has been made, so its own answer stands if the fuller one fails. */
+    private void showRetention(PastRequest.Reach request, Reply set) {
+      long timeoutMillis = RequestValidator.timeoutMillis(message()) / 10;
+      Consumer<Reply> show =
+          full -> respond(HttpResponses.of(full.answer() instanceof Report.Retention ? full : set));
+      charged(charge -> bridge.submit(request, timeoutMillis, charge, show));
     }
 
     void history() {
@@ -458,12 +477,19 @@ public final class HttpRoutes {
         bearer.requireAdmin("restore a backup");
       }
       Function<Reply, FullHttpResponse> show =
-          reply -> HttpResponses.encoded(request, reply.answer());
+          reply -> HttpResponses.encoded(request, forCommand(reply.answer()));
       if (request instanceof BackupRequest.Mark && !query.containsKey("cluster")) {
         respond(HttpResponses.encoded(request, BackupRequest.Mark.COMMAND_TOO_OLD));
       } else {
         inNamedCluster(show, () -> administer(bearer, request, message, show));
       }
+    }
+
+    /** The command of an earlier release cannot read bases, and does not ask for them. */
+    private Answer forCommand(Answer answer) {
+      return answer instanceof Answer.Edits page && !query.containsKey("bases")
+          ? new Answer.Edits(page.events())
+          : answer;
     }
 
     /**
@@ -732,6 +758,12 @@ public final class HttpRoutes {
         parsed.atLeast = count("atLeast");
         parsed.after = count("after");
         parsed.limit = count("limit");
+        parsed.seq = count("seq");
+        parsed.asOf = count("asOf");
+        parsed.since = count("since");
+        parsed.until = count("until");
+        parsed.subject = text("subject");
+        parsed.item = text("item");
         parsed.era = query.containsKey("era") ? era() : parsed.era;
       }
       return parsed;
@@ -756,6 +788,14 @@ public final class HttpRoutes {
             "\"" + name + "\" must be one whole number, 0 or more");
       }
       return Long.parseLong(values.get(0));
+    }
+
+    private @Nullable String text(String name) {
+      List<String> values = query.get(name);
+      if (values != null && values.size() > 1) {
+        throw RequestDeniedException.malformed("\"" + name + "\" is given twice");
+      }
+      return values == null ? null : values.get(0);
     }
 
     private boolean flag(String name) {

@@ -54,6 +54,12 @@ public final class ClientRequest {
   public long atLeast = ABSENT;
   public long after = ABSENT;
   public long limit = ABSENT;
+  public long seq = ABSENT;
+  public long asOf = ABSENT;
+  public long since = ABSENT;
+  public long until = ABSENT;
+  public @Nullable String subject;
+  public @Nullable String item;
   public boolean local;
   public boolean sha256;
   public byte @Nullable [] dataJson;

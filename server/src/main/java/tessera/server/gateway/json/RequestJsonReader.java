@@ -126,6 +126,12 @@ public final class RequestJsonReader {
       }
       case "sentIn" -> message.sentIn = eraId(name);
       case "limit" -> message.limit = count(name);
+      case "seq" -> message.seq = count(name);
+      case "asOf" -> message.asOf = count(name);
+      case "since" -> message.since = count(name);
+      case "until" -> message.until = count(name);
+      case "subject" -> message.subject = string(name);
+      case "item" -> message.item = string(name);
       case "data" -> message.dataJson = raw();
       case "local" -> message.local = flag(name);
       case "sha256" -> message.sha256 = flag(name);

@@ -15,6 +15,7 @@ import tessera.api.Report;
 import tessera.api.Service;
 import tessera.base.Address;
 import tessera.base.ServerId;
+import tessera.guard.GuardedApp;
 import tessera.server.gateway.json.JsonWriter.Name;
 
 /**
@@ -132,6 +133,16 @@ public final class ResponseJson {
         json.endObject();
       }
       json.endArray();
+      if (edits.next() != Answer.Edits.END) {
+        json.field("next", edits.next());
+      }
+    } else if (answer instanceof Answer.Past past) {
+      json.field("board", past.board()).field("app", GuardedApp.withoutVersion(past.app()));
+      json.field("seq", past.seq()).field("hash", past.hash()).field("time", past.timeMillis());
+      if (past.sha256() != null) {
+        json.field("sha256", past.sha256());
+      }
+      json.rawField("state", past.stateJson());
     } else if (answer instanceof Answer.Created created) {
       json.name("created").literal(Boolean.toString(created.fresh()));
     } else if (answer instanceof Report report) {
@@ -255,7 +266,10 @@ public final class ResponseJson {
     } else if (answer instanceof Answer.Cut cut) {
       return cut.boards().stream().mapToLong(ResponseJson::bytes).sum();
     } else if (answer instanceof Answer.Edits edits) {
-      return edits.events().stream().mapToLong(ResponseJson::bytes).sum();
+      return edits.events().stream().mapToLong(ResponseJson::bytes).sum()
+          + edits.bases().values().stream().mapToLong(base -> base.length).sum();
+    } else if (answer instanceof Answer.Past past) {
+      return (long) ENVELOPE_BYTES + past.stateJson().length;
     } else if (answer instanceof Answer.Listing page) {
       return (long) ENVELOPE_BYTES * (page.boards().size() + page.servers().size());
     }

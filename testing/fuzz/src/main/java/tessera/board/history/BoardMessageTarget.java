@@ -31,7 +31,7 @@ public final class BoardMessageTarget implements Target {
   private final Codec<Event.Edit> archivedEdits =
       new Codec<>(
           bytes -> ArchivedEdit.read(new Decoder(bytes), "n", 1, 0),
-          edit -> ArchivedEdit.toEntry(1, edit).content().rest());
+          edit -> ArchivedEdit.toEntry(1, edit, null).content().rest());
 
   /**
    * Returns messages that leave a board with both kinds of outcome, a hold, a fence and a committed

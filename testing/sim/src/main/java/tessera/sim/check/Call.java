@@ -1,6 +1,7 @@
 package tessera.sim.check;
 
 import java.util.List;
+import tessera.api.PastRequest;
 import tessera.api.Request;
 import tessera.base.ServerId;
 
@@ -14,6 +15,8 @@ public record Call(int id, ServerId server, Request request, long sentNanos, lon
       return List.of(read.board());
     } else if (request instanceof Request.History history) {
       return List.of(history.board());
+    } else if (request instanceof PastRequest past) {
+      return List.of(past.board());
     }
     return request instanceof Request.ReadCut cut ? cut.boards() : List.of();
   }

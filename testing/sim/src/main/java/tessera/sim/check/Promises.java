@@ -36,6 +36,7 @@ public final class Promises {
         new WholeMoves(reference),
         new TrueHolds(reference),
         new TrueAnswers(reference),
+        new TruePast(reference),
         new GaplessWatches(reference),
         new OneEditPerSeq(reference),
         new AgreedTimes(nanos),

@@ -333,6 +333,16 @@ public final class ReferenceHistory implements Observer {
     return past(board).appliedSeqs.getOrDefault(shownSeq, shownSeq);
   }
 
+  /** Works likewise for a state. The one before renumbered edits has a new number too. */
+  long appliedStateSeq(String board, long shownSeq) {
+    Long next = past(board).appliedSeqs.get(shownSeq + 1);
+    return next != null ? next - 1 : appliedSeq(board, shownSeq);
+  }
+
+  boolean hasHadLoss(String board) {
+    return rostersOf(board).stream().anyMatch(roster -> roster.era() > 0);
+  }
+
   /** Returns the answer to an edit with each of its numbers replaced by {@link #appliedSeq}. */
   Answer asApplied(Answer answer) {
     if (answer instanceof Answer.Confirmed confirmed) {

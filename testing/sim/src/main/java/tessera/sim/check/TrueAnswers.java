@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import tessera.api.Answer;
 import tessera.api.Event;
+import tessera.api.PastRequest;
 import tessera.api.Request;
 import tessera.app.StateHash;
 
@@ -72,6 +73,9 @@ final class TrueAnswers implements Observer {
     } else if (answer instanceof Answer.Edits edits
         && call.request() instanceof Request.History history) {
       edits.events().forEach(edit -> checkEdit(call, history.board(), edit));
+    } else if (answer instanceof Answer.Edits edits
+        && call.request() instanceof PastRequest.Filter filter) {
+      edits.events().forEach(edit -> checkEdit(call, filter.board(), edit));
     }
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.EraId;
 import tessera.api.EraMark;
+import tessera.api.PastRequest;
 import tessera.api.Request;
 import tessera.base.Formats;
 import tessera.base.ServerId;
@@ -157,6 +158,10 @@ public final class SimulatedClient {
 
   public Submission history(SimulatedBoard board, long after, int limit) {
     return send(new Request.History(board.name(), after, limit), firstChoice(board));
+  }
+
+  public Submission ask(SimulatedBoard board, PastRequest request) {
+    return send(request, firstChoice(board));
   }
 
   /** Watches from a snapshot on, going on through another server whenever its own fails. */

@@ -3,17 +3,22 @@ package tessera.sim.swarm;
 import static tessera.sim.check.Violation.require;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.PastRequest;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 
 /**
- * Reads every board's history from its first edit on, once the fleet has recovered.
+ * Reads every board's history from its first edit on, and some of its past states, once the fleet
+ * has recovered.
  *
  * <p>A board is excused only if a loss of it was accepted, or if faults may have destroyed the last
  * copy of an edit. The faults do not wait for a bad disk's server to be ready, as an operator must.
@@ -90,10 +95,35 @@ final class WholeHistoryCheck {
         if (page.lastAnswer() instanceof Answer.Edits edits && runsFrom(expected, edits)) {
           expected += edits.events().size();
           after = expected - 1;
+          readStatesOf(board, edits.events());
         } else {
           require(hasHadLoss(board), "a board keeps its history", "%s: %s", board.name(), page);
         }
       }
+    }
+  }
+
+  /** {@code TruePast} judges the states. Here it counts only that they are given. */
+  private void readStatesOf(SimulatedBoard board, List<Event.Edit> edits) {
+    if (fleet.world().builds().older().format() < Formats.BASES) {
+      return;
+    }
+    Event.Edit middle = edits.get(edits.size() / 2);
+    for (PastRequest request :
+        List.of(
+            new PastRequest.AtSeq(board.name(), edits.get(0).seq() - 1),
+            new PastRequest.AtSeq(board.name(), middle.seq()),
+            new PastRequest.AsOf(
+                board.name(),
+                Math.min(middle.timeMillis(), edits.get(edits.size() - 1).timeMillis())))) {
+      Submission read = fleet.planner("inspector").ask(board, request);
+      fleet.runUntil(read::isFinal);
+      require(
+          read.lastAnswer() instanceof Answer.Past || hasHadLoss(board),
+          "a board keeps its past states",
+          "%s: %s",
+          board.name(),
+          read);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tessera.api.PastRequest;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.sim.fleet.Ops;
@@ -24,7 +25,7 @@ import tessera.sim.fleet.Submission;
 
 /**
  * The random client workload: edits that often conflict, retries and late duplicates through any
- * server, reused names, ordered edits in flight together, both kinds of read, history requests and
+ * server, reused names, ordered edits in flight together, both kinds of read, reads of the past and
  * watches. It is open loop, so a broken fleet receives as much load as a healthy one.
  */
 final class Workload {
@@ -154,6 +155,9 @@ final class Workload {
       feed(server, board);
     } else if (kind < 62) {
       edit(server, board);
+    } else if (kind < 65) {
+      PastRequest question = aboutPast(board.name(), seq, fleet.server(server).wallMillis());
+      submit(server, planner -> planner.ask(board, question));
     } else if (kind < 80) {
       submit(server, planner -> planner.read(board));
     } else if (kind < 85) {
@@ -167,6 +171,26 @@ final class Workload {
     } else {
       watch(server, board, seq);
     }
+  }
+
+  private PastRequest aboutPast(String board, long seq, long nowMillis) {
+    long millis = Math.max(0, nowMillis - random.scaled(1, 20_000));
+    return switch (random.between(0, 4)) {
+      case 0, 1 -> new PastRequest.AtSeq(board, seq);
+      case 2 -> new PastRequest.AsOf(board, millis);
+      case 3 -> new PastRequest.Oldest(board, random.oneIn(2) ? 0 : seq);
+      default ->
+          new PastRequest.Filter(
+              board,
+              PastRequest.OPEN,
+              20,
+              millis,
+              PastRequest.OPEN,
+              "",
+              knowledge.anyCall(),
+              false,
+              null);
+    };
   }
 
   private void edit(ServerId server, SimulatedBoard board) {

@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import tessera.app.App;
+import tessera.app.DiffingApp;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -22,7 +24,7 @@ import tessera.sim.check.Violation;
  * Wraps an application so that its states record when holds begin and end. One delivery may apply
  * several held parts, and only the application sees each of them.
  */
-public final class ObservedApp implements App {
+public final class ObservedApp implements DiffingApp {
   /**
    * The state after a hold has begun or ended.
    *
@@ -59,6 +61,16 @@ public final class ObservedApp implements App {
   @Override
   public long latestVersionNamedIn(byte[] opsJson) {
     return app.latestVersionNamedIn(opsJson);
+  }
+
+  @Override
+  public List<byte[]> diff(byte[] fromJson, byte[] toJson, int maxStepBytes) {
+    return ((DiffingApp) app).diff(fromJson, toJson, maxStepBytes);
+  }
+
+  @Override
+  public Predicate<byte[]> touches(String item) {
+    return ((DiffingApp) app).touches(item);
   }
 
   /** One replica's state. */

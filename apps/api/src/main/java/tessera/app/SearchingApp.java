@@ -1,0 +1,28 @@
+package tessera.app;
+
+import java.util.List;
+
+/** An app in whose boards calls can be found. A server uses this only for its built-in apps. */
+public interface SearchingApp extends App {
+  /**
+   * What to look for. A call must meet each condition that is given.
+   *
+   * @param vessel the beginning of the vessel's name, in any case, or empty
+   * @param field the name of one of the call's own fields, or empty
+   * @param value what exactly that field must be
+   */
+  record Search(String vessel, String field, String value) {
+    public boolean matchesVessel(String name) {
+      return name.regionMatches(true, 0, vessel, 0, vessel.length());
+    }
+  }
+
+  /** A call that was found, and its name for {@link DiffingApp#touches}. */
+  record Match(String item, byte[] json) {}
+
+  /** Returns up to {@code limit} matches in one of this app's states, on the state's own thread. */
+  List<Match> find(State state, Search search, int limit);
+
+  /** Returns whether these validated operations may write a call that matches. */
+  boolean mayAddMatch(byte[] opsJson, Search search);
+}

@@ -1,0 +1,46 @@
+package tessera.berthplan;
+
+import java.util.List;
+import tessera.app.SearchingApp;
+
+/** Finds calls by their vessel, or by one of the operator's own fields. */
+final class CallSearch {
+  private final SearchingApp.Search search;
+  private final CustomField field;
+
+  CallSearch(SearchingApp.Search search) {
+    this.search = search;
+    this.field = new CustomField(Utf8Text.of(search.field()), Utf8Text.of(search.value()));
+  }
+
+  List<SearchingApp.Match> in(Calls calls, int limit) {
+    return calls.thoseWith(this::isVessel, call -> hasField(call.fields())).stream()
+        .limit(limit)
+        .map(
+            call ->
+                new SearchingApp.Match(
+                    call.id().toString(),
+                    CallJson.bytesOf(CallJson.of(call).put("version", call.version()))))
+        .toList();
+  }
+
+  boolean mayBeWrittenBy(Op op) {
+    if (op instanceof Op.Book book) {
+      return isVessel(book.call().vessel()) && hasField(book.call().fields());
+    } else if (op instanceof Op.Amend amend) {
+      Utf8Text vessel = amend.set().vessel();
+      List<CustomField> fields = amend.set().fields();
+      return (vessel != null && !search.vessel().isEmpty() && isVessel(vessel))
+          || (fields != null && !search.field().isEmpty() && hasField(fields));
+    }
+    return false;
+  }
+
+  private boolean isVessel(Utf8Text name) {
+    return search.vessel().isEmpty() || search.matchesVessel(name.toString());
+  }
+
+  private boolean hasField(List<CustomField> fields) {
+    return search.field().isEmpty() || fields.contains(field);
+  }
+}

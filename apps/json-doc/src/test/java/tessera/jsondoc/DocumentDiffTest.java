@@ -1,0 +1,99 @@
+package tessera.jsondoc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.app.SearchingApp;
+import tessera.app.State;
+
+final class DocumentDiffTest {
+  private final JsonApp app = new JsonApp();
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 1 << 18})
+  void theStepsLeadFromAnyDocumentToAnyOther(int maxBytes) {
+    var random = new Random(maxBytes);
+    for (int round = 0; round < 3_000; round++) {
+      String from = anyValue(random, 4);
+      String to = anyValue(random, 4);
+      State state = app.create(bytes(from));
+
+      List<byte[]> steps = app.diff(bytes(from), bytes(to), maxBytes);
+
+      for (byte[] step : steps) {
+        assertThat(step.length).isLessThanOrEqualTo(maxBytes);
+        assertThat(state.apply(step, 1)).as("%s to %s", from, to).isEmpty();
+      }
+      assertThat(state.toJson()).isEqualTo(app.create(bytes(to)).toJson());
+      assertThat(app.diff(state.toJson(), bytes(to), maxBytes)).isEmpty();
+      assertThat(maxBytes == 200 || steps.size() <= 1).isTrue();
+    }
+  }
+
+  @Test
+  void aColleaguesOtherChangeSurvivesAndARivalOneIsNoticed() {
+    byte[] step = app.diff(bytes("{'a':1,'b':1}"), bytes("{'a':2,'b':1}"), 1_000).get(0);
+    State other = app.create(bytes("{'a':1,'b':5}"));
+
+    assertThat(other.apply(step, 1)).isEmpty();
+    assertThat(other.toJson()).isEqualTo(bytes("{'a':2,'b':5}"));
+    assertThat(app.create(bytes("{'a':7,'b':1}")).apply(step, 1)).isPresent();
+  }
+
+  @Test
+  void aChangeDoesNotLandOnAnElementThatHasMovedUp() {
+    String from = "[{'id':1,'done':false},{'id':2,'done':false}]";
+    byte[] step = app.diff(bytes(from), bytes(from.replaceFirst("false", "true")), 10_000).get(0);
+
+    assertThat(app.create(bytes("[{'id':2,'done':false}]")).apply(step, 1)).isPresent();
+  }
+
+  @Test
+  void anEditTouchesWhatIsAboveAndBelowItsPaths() {
+    byte[] patch =
+        bytes("[{'op':'test','path':'/t','value':1},{'op':'move','from':'/a/b','path':'/c'}]");
+
+    assertThat(
+            Stream.of("/a", "/a/b", "/a/b/x", "/c", "/t", "/a/bb", "/d")
+                .filter(it -> app.touches(it).test(patch)))
+        .containsExactly("/a", "/a/b", "/a/b/x", "/c");
+  }
+
+  @Test
+  void objectsAreFoundByVesselOrMember() {
+    State state =
+        app.create(bytes("{'a/b':[{'vessel':'Aurora','IMO':93}],'z':{'vessel':'Borealis'}}"));
+
+    assertThat(app.find(state, new SearchingApp.Search("aUr", "", ""), 9))
+        .extracting("item")
+        .containsExactly("/a~1b/0");
+    assertThat(app.find(state, new SearchingApp.Search("", "IMO", "93"), 9)).hasSize(1);
+    assertThat(app.find(state, new SearchingApp.Search("Bor", "IMO", "93"), 9)).isEmpty();
+  }
+
+  private static String anyValue(Random random, int depth) {
+    int kind = random.nextInt(depth == 0 ? 2 : 6);
+    if (kind < 2) {
+      return kind == 0 ? Integer.toString(random.nextInt(4)) : "'s" + random.nextInt(2) + "'";
+    } else if (kind < 4) {
+      return Stream.generate(() -> anyValue(random, depth - 1))
+          .limit(random.nextInt(6))
+          .collect(joining(",", "[", "]"));
+    }
+    return Stream.of("a", "b/~", "", "-")
+        .filter(unused -> random.nextBoolean())
+        .map(name -> "'" + name + "':" + anyValue(random, depth - 1))
+        .collect(joining(",", "{", "}"));
+  }
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+}
