@@ -22,7 +22,9 @@ export default defineConfig({
   ssr: { resolve: { conditions: ["@tessera/source", ...defaultServerConditions] } },
   build: {
     target: ["chrome123", "firefox128", "safari17.5"], // These have light-dark().
-    assetsInlineLimit: 0, // The security policy allows no data: URL.
+    // The server sends the page as one file, so that a balancer cannot mix the files of two builds.
+    assetsInlineLimit: () => true,
+    chunkSizeWarningLimit: 1000,
   },
   // `npm run dev` reloads on every change, and takes its boards from `./tessera dev`.
   server: { proxy: { "/v1": { target: "http://localhost:7400", ws: true } } },

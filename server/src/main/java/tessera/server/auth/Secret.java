@@ -1,10 +1,13 @@
 package tessera.server.auth;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,21 @@ public final class Secret {
   /** Returns a short identifier by which operators tell secrets apart. It is safe to display. */
   public String fingerprint() {
     return HexFormat.of().formatHex(keyFor("tessera fingerprint"), 0, 4);
+  }
+
+  /** Returns whether the last byte is a newline, as editors and {@code echo} add one. */
+  public boolean endsInNewline() {
+    return bytes[bytes.length - 1] == '\n';
+  }
+
+  /** Returns the secrets that differ from this one only in their final newline. */
+  List<Secret> withOtherEndings() {
+    String text = new String(bytes, ISO_8859_1);
+    String bare = text.replaceFirst("\r?\n\\z", "");
+    return Stream.of(bare, bare + "\n", bare + "\r\n")
+        .filter(other -> !other.equals(text))
+        .map(other -> new Secret(other.getBytes(ISO_8859_1)))
+        .toList();
   }
 
   @Override

@@ -231,6 +231,12 @@ public final class Tokens {
           return;
         }
       }
+      for (Secret near : held.current().withOtherEndings()) {
+        if (jwt.verify(new MACVerifier(near.keyFor(PURPOSE)))) {
+          throw new BadTokenException(
+              "the token's secret differs from this server's only by a final newline, which counts; copy the secret's file exactly");
+        }
+      }
     }
     throw new BadTokenException(
         "the token was not signed with this cluster's secret; get one from `tessera token`");

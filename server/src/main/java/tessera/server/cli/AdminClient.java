@@ -75,7 +75,7 @@ public final class AdminClient {
         Response response = attempt(method, path, body, timeout);
         if (response.status() < 300) {
           return response;
-        } else if (response.status() < 500) {
+        } else if (!mayPass(response.status())) {
           throw new StartupException(url + " turned down " + path + ": " + response.message());
         }
         obstacle = response.message();
@@ -92,6 +92,11 @@ public final class AdminClient {
       onWait.accept(obstacle);
       Thread.sleep(RETRY_AFTER_MILLIS);
     }
+  }
+
+  /** A proxy also answers 408 if a request is slow to arrive, and 429 at its limit. */
+  static boolean mayPass(int status) {
+    return status >= 500 || status == 408 || status == 429;
   }
 
   private Response attempt(String method, String path, String body, Duration timeout)
@@ -111,15 +116,21 @@ public final class AdminClient {
       http.getOutputStream().write(body.getBytes(UTF_8));
     }
     int status = http.getResponseCode();
+    if (status >= 300 && status < 400) {
+      throw new StartupException(
+          "%s redirects to %s; give the address that --url should have"
+              .formatted(url, http.getHeaderField("Location")));
+    }
     try (InputStream in = status < 400 ? http.getInputStream() : http.getErrorStream()) {
       return new Response(
           status, JsonMapper.shared().readTree(in == null ? InputStream.nullInputStream() : in));
     } catch (JacksonException e) {
-      if (status >= 500) {
+      if (mayPass(status)) {
         // A proxy answers with a page of its own while the server behind it restarts.
         return new Response(status, JsonMapper.shared().missingNode());
       }
-      throw new StartupException(url + " does not answer as a Tessera server does");
+      throw new StartupException(
+          url + " does not answer as a Tessera server does (HTTP status " + status + ")");
     }
   }
 }

@@ -1,12 +1,9 @@
 package tessera.server.cli;
 
-import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-import java.util.TreeMap;
 import picocli.CommandLine.Option;
-import tessera.base.ServerId;
 import tessera.server.backup.HttpCluster;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
@@ -30,14 +27,6 @@ final class ArchiveOptions {
   // journal/decisions/history-in-backups.md.
   @Option(names = "--without-history", description = "Only the states, which is much faster.")
   boolean isWithoutHistory;
-
-  static Map<ServerId, URI> urlsIn(JsonNode cluster, RemoteOptions remote) {
-    var urls = new TreeMap<ServerId, URI>();
-    for (JsonNode server : cluster.path("servers")) {
-      urls.put(new ServerId(server.path("name").asString()), remote.urlOf(server));
-    }
-    return urls;
-  }
 
   Duration patience() {
     return Duration.ofSeconds(Math.max(0, waitSeconds));
@@ -78,7 +67,7 @@ final class ArchiveOptions {
     return new HttpCluster(
         remote.url(),
         cluster.path("id").asString(),
-        urlsIn(cluster, remote),
+        remote.urlsIn(cluster).shortcuts(),
         remote.token(),
         width,
         patience());

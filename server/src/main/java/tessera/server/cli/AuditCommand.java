@@ -60,10 +60,10 @@ final class AuditCommand implements Callable<Integer> {
     // The named server is asked first, so that a token without the right is an error.
     collect(new AdminClient(remote.url(), token, Duration.ZERO, obstacle -> {}), route);
     List<Callable<Boolean>> questions = new ArrayList<>();
-    for (JsonNode server : cluster.path("servers")) {
-      questions.add(
-          () -> tryToCollect(server.path("name").asString(), remote.urlOf(server), token, route));
-    }
+    remote
+        .urlsIn(cluster)
+        .forQuestions()
+        .forEach((name, url) -> questions.add(() -> tryToCollect(name.name(), url, token, route)));
     ExecutorService askers = Executors.newFixedThreadPool(MAX_ASKED_AT_ONCE);
     for (Future<Boolean> answer : askers.invokeAll(questions)) {
       answer.get();

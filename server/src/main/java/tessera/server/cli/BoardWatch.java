@@ -1,9 +1,13 @@
 package tessera.server.cli;
 
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.net.http.WebSocketHandshakeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -24,6 +28,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class BoardWatch implements WebSocket.Listener {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final long RETRY_MILLIS = 100;
   private static final long TICK_SECONDS = 5;
 
   /** Ticks are counted in place of time, so that a suspended command does not blame the server. */
@@ -48,7 +53,6 @@ final class BoardWatch implements WebSocket.Listener {
   }
 
   void run() throws InterruptedException {
-    URI uri = URI.create(ApiUrls.of(remote.url(), "/v1/ws").toString().replaceFirst("^http", "ws"));
     JsonNode hello =
         RemoteOptions.object().put("type", "hello").put("ref", 1).put("token", remote.token());
     JsonNode watch =
@@ -58,15 +62,7 @@ final class BoardWatch implements WebSocket.Listener {
             .put("board", board)
             .put("after", after);
     try {
-      WebSocket opened =
-          HttpClient.newBuilder()
-              .proxy(HttpClient.Builder.NO_PROXY)
-              .connectTimeout(CONNECT_TIMEOUT)
-              .build()
-              .newWebSocketBuilder()
-              .buildAsync(uri, this)
-              .thenCompose(socket -> socket.sendText("[" + hello + "," + watch + "]", true))
-              .get();
+      WebSocket opened = open().sendText("[" + hello + "," + watch + "]", true).get();
       Optional<String> failure = awaitEnd(opened);
       if (failure.isPresent()) {
         throw new StartupException(failure.get());
@@ -74,6 +70,47 @@ final class BoardWatch implements WebSocket.Listener {
     } catch (ExecutionException e) {
       throw new StartupException("no answer from " + remote.url() + " (" + e.getCause() + ")");
     }
+  }
+
+  /** Tries again while a proxy says that the server behind it is down. */
+  private WebSocket open() throws InterruptedException, ExecutionException {
+    URI uri = socketUrl();
+    HttpClient http =
+        HttpClient.newBuilder()
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .build();
+    for (Instant deadline = Instant.now().plus(CONNECT_TIMEOUT); ; Thread.sleep(RETRY_MILLIS)) {
+      try {
+        return http.newWebSocketBuilder().buildAsync(uri, this).get();
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof WebSocketHandshakeException refusal)) {
+          throw e;
+        }
+        int status = refusal.getResponse().statusCode();
+        if (!AdminClient.mayPass(status) || Instant.now().isAfter(deadline)) {
+          throw new StartupException(
+              "%s answered a WebSocket with HTTP status %d; a proxy must pass on the headers Upgrade and Connection"
+                  .formatted(remote.url(), status));
+        }
+      }
+    }
+  }
+
+  /** The JDK's WebSocket takes no name with an underscore, so it gets that host's address. */
+  private URI socketUrl() {
+    URI url = ApiUrls.of(remote.url(), "/v1/ws");
+    String authority = url.getRawAuthority();
+    if (url.getHost() == null) {
+      var address = new InetSocketAddress(ApiUrls.hostOf(url), ApiUrls.portOf(url));
+      if (address.isUnresolved()) {
+        throw new StartupException("cannot resolve the host in " + remote.url());
+      }
+      authority =
+          NetUtil.toSocketAddressString(
+              NetUtil.toAddressString(address.getAddress()), address.getPort());
+    }
+    return URI.create((ApiUrls.isSecure(url) ? "wss://" : "ws://") + authority + url.getRawPath());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A ping that fails leaves the server silent.

@@ -1,7 +1,6 @@
 package tessera.server.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,7 +77,7 @@ public final class OptionDefaults {
   private Map<String, String> read(String file) {
     List<String> lines;
     try {
-      lines = Files.readAllLines(Path.of(file));
+      lines = TextFile.read(Path.of(file)).lines().toList();
     } catch (IOException e) {
       throw new StartupException("cannot read the settings file '" + file + "': " + e);
     }
@@ -90,6 +89,9 @@ public final class OptionDefaults {
       }
       // An error names only the line number, since this might be the secret file by mistake.
       String place = "line " + (i + 1) + " of " + file;
+      if (line.contains(TextFile.UNREADABLE) || line.contains("\0")) {
+        throw new StartupException(place + " is not in UTF-8; save the file with that encoding");
+      }
       String[] sides = line.split("=", 2);
       String name = "--" + sides[0].strip();
       if (sides.length < 2 || !isSetting(command.optionsMap().get(name))) {

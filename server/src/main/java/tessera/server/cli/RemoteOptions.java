@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tessera.server.backup.ApiUrls;
 import tessera.server.gateway.json.NameSyntax;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
@@ -63,21 +64,16 @@ final class RemoteOptions {
   }
 
   URI url() {
-    if (url == null
-        || !String.valueOf(url.getScheme()).matches("https?")
-        || url.getHost() == null) {
+    if (url == null) {
       throw new StartupException("name a server with --url, such as http://127.0.0.1:7400");
     }
     authorities.trust();
-    return url;
+    return ApiUrls.checked(url);
   }
 
-  /**
-   * Returns the URL of an entry of {@code /v1/cluster}. It uses the operator's scheme, so that a
-   * token is never sent outside TLS.
-   */
-  URI urlOf(JsonNode server) {
-    return URI.create(server.path("url").asString().replaceFirst("^https?", url().getScheme()));
+  /** Takes the answer of {@code /v1/cluster}. */
+  ServerUrls urlsIn(JsonNode cluster) {
+    return new ServerUrls(url(), cluster);
   }
 
   String token() {

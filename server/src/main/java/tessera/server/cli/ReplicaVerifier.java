@@ -69,7 +69,7 @@ final class ReplicaVerifier {
     this.whyOutOfDate = bringUpToDate(remote);
     JsonNode cluster = remote.get("/v1/cluster");
     this.clusterId = cluster.path("id").asString();
-    this.urls = ArchiveOptions.urlsIn(cluster, remote);
+    this.urls = remote.urlsIn(cluster).forQuestions();
   }
 
   /**

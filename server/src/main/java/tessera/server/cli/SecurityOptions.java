@@ -1,11 +1,8 @@
 package tessera.server.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,8 +185,7 @@ final class SecurityOptions {
 
   private static Pem read(Path chainFile, Path keyFile) {
     try {
-      return new Pem(
-          Files.readString(chainFile, ISO_8859_1), Files.readString(keyFile, ISO_8859_1));
+      return new Pem(TextFile.read(chainFile), TextFile.read(keyFile));
     } catch (IOException e) {
       throw new StartupException("cannot read --tls-cert or --tls-key: " + e);
     }

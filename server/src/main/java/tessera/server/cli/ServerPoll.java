@@ -24,9 +24,9 @@ final class ServerPoll {
       throws InterruptedException, ExecutionException {
     String token = remote.token();
     List<Callable<ObjectNode>> questions = new ArrayList<>();
-    for (JsonNode server : remote.get("/v1/cluster").path("servers")) {
-      var client = new AdminClient(remote.urlOf(server), token, Duration.ZERO, obstacle -> {});
-      questions.add(() -> ask(client, server.path("name").asString(), path, fields));
+    for (var server : remote.urlsIn(remote.get("/v1/cluster")).forQuestions().entrySet()) {
+      var client = new AdminClient(server.getValue(), token, Duration.ZERO, obstacle -> {});
+      questions.add(() -> ask(client, server.getKey().name(), path, fields));
     }
     ArrayNode rows = RemoteOptions.object().arrayNode();
     ExecutorService askers = Executors.newFixedThreadPool(MAX_ASKED_AT_ONCE);

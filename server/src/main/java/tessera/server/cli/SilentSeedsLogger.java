@@ -40,9 +40,10 @@ final class SilentSeedsLogger {
       LoggerFactory.getLogger("Server")
           .info(
               "No seed of {} has answered. If they are running and UDP gets through, this server has the wrong secret:"
-                  + " compare its fingerprint, {}, with what `tessera secrets` shows",
+                  + " compare its fingerprint, {}, with what `tessera secrets` shows. A final newline counts, and this secret has {}",
               seeds,
-              tokens.secrets().current().fingerprint());
+              tokens.secrets().current().fingerprint(),
+              tokens.secrets().current().endsInNewline() ? "one" : "none");
       timer.setAfter(REPEAT_NANOS);
     }
   }

@@ -68,6 +68,43 @@ final class StaticFilesTest {
   }
 
   @Test
+  void thePageNeedsNoOtherFileAndIsSentOnlyIfItHasChanged(@TempDir Path page) throws Exception {
+    Files.writeString(
+        page.resolve("index.html"),
+        "<script type=\"module\" src=\"./a.js\"></script><link rel=\"stylesheet\" href=\"./a.css\">");
+    Files.writeString(page.resolve("a.js"), "say('</script>')");
+    Files.writeString(page.resolve("a.css"), "abc");
+    server.close();
+    server = new FakeServer(StaticFiles.read(page, List.of(), null, null));
+
+    String answer = ask("GET /");
+
+    assertThat(answer)
+        .contains("style-src 'self' 'sha256-ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=';")
+        .endsWith(">say('\\x3C/script>')</script><style>abc</style>");
+    String tag = answer.replaceFirst("(?s).*etag: (\\S+).*", "$1");
+    assertThat(ask("GET /", "If-None-Match: " + tag)).startsWith("HTTP/1.1 304");
+    assertThat(ask("GET /", "If-None-Match: W/\"old\"")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void aBrowserIsSentBackToTheBalancerForAFileOfAnotherBuild() throws IOException {
+    String browser = "User-Agent: Mozilla/5.0";
+
+    assertThat(ask("GET /assets/old-77.js?x-try=3", browser))
+        .startsWith("HTTP/1.1 307")
+        .contains("location: old-77.js?x-try=4");
+    assertThat(ask("GET /assets/old-77.js?x-try=18", browser)).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void aTargetMayBeAWholeUrlOrBeginWithTwoSlashes() throws IOException {
+    for (String target : List.of("HTTP://a:1/healthz", "//healthz", "https://a?x")) {
+      assertThat(ask("GET " + target)).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void noPathLeadsOutOfThePage() throws IOException {
     for (String path :
         List.of("/../secret.js", "/assets/../../secret.js", "/%2e%2e/secret.js", "/assets/")) {

@@ -64,6 +64,7 @@ class OpenApiTest {
   private void lookInside() throws Exception {
     expect(200, "POST", "/v1/archival", "\0\0"); // Lists the boards.
     expect(400, "POST", "/v1/archival", "{}");
+    expect(200, "GET", "/v1/servers/s2/relay?path=%2Fv1%2Freplicas%3Fserver%3Ds2", "");
     String paths =
         "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /v1/secrets /v1/edit-times /v1/audit /metrics /healthz";
     for (String path : paths.split(" ", -1)) {

@@ -64,8 +64,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     implements SlowSenderGuard.Holder, ConnectionDrainer.ClosesAfterLastAnswer {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-  /** Longer than any request may take. */
-  private static final int MAX_IDLE_SECONDS = 600;
+  /**
+   * Longer than any request may take. A balancer must be the one to close an idle connection, or it
+   * may send a request into one that is closing, and Google's waits for 600 s.
+   */
+  private static final int MAX_IDLE_SECONDS = 660;
 
   /**
    * An oversize body is read and discarded up to this size, because a client that is disconnected

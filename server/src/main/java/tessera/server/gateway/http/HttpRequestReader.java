@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
+import java.util.regex.Pattern;
 import tessera.server.gateway.connection.SlowSenderGuard;
 
 /** Netty's HTTP request decoder, extended to report how much memory it holds. */
@@ -24,6 +26,12 @@ public final class HttpRequestReader extends HttpRequestDecoder implements SlowS
    * Netty keeps a buffer as long as the longest line. Up to this size, that buffer is not charged.
    */
   private static final int USUAL_LINE_BYTES = 2 << 10;
+
+  /**
+   * A proxy may send a whole URL as the target (RFC 9112, section 3.2.2). A base URL that ends in a
+   * slash leaves two.
+   */
+  private static final Pattern BEFORE_PATH = Pattern.compile("(?i)^(?:https?://[^/?]*/*|/+)");
 
   /** The bytes parsed of a request head, or of trailers, that has not yet been passed on. */
   private long parsedBytes;
@@ -45,6 +53,15 @@ public final class HttpRequestReader extends HttpRequestDecoder implements SlowS
       consumed -= body.content().readableBytes();
     }
     longestStepBytes = Math.max(longestStepBytes, consumed);
+  }
+
+  @Override
+  protected HttpMessage createMessage(String[] firstLine) throws Exception {
+    String target = firstLine[1];
+    if (!target.startsWith("/") || target.startsWith("//")) {
+      firstLine[1] = BEFORE_PATH.matcher(target).replaceFirst("/");
+    }
+    return super.createMessage(firstLine);
   }
 
   /** Estimates the memory of a request head once it has been passed on. */

@@ -76,8 +76,7 @@ public final class HttpResponses {
     return response(status, "application/json", body.writeByte('\n'));
   }
 
-  private static FullHttpResponse response(
-      HttpResponseStatus status, String contentType, ByteBuf body) {
+  static FullHttpResponse response(HttpResponseStatus status, String contentType, ByteBuf body) {
     var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
     response
         .headers()

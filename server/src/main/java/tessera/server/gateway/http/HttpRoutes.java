@@ -118,6 +118,7 @@ public final class HttpRoutes {
           new Route(GET, "/v1/replicas/([^/]*)", RequestKind.SAMPLE, Exchange::sample),
           new Route(GET, "/v1/edit-times", RequestKind.EDIT_TIMES, Exchange::editTimes),
           new Route(GET, "/v1/secrets", Exchange::secrets),
+          new Route(GET, "/v1/servers/([^/]*)/relay", RequestKind.RELAY, Exchange::relay),
           new Route(GET, "/v1/audit", RequestKind.AUDIT, Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
           command(GET, "/v1/status", it -> new Command.Status()),
@@ -648,6 +649,33 @@ public final class HttpRoutes {
                 held.forEach(json::string);
                 json.endArray();
               }));
+    }
+
+    void relay() {
+      bearer().requireAdmin("ask another server");
+      message();
+      String path = Relay.pathIn(query.get("path"));
+      ServerId name = server();
+      String authorization = call.head().headers().get(HttpHeaderNames.AUTHORIZATION);
+      Consumer<List<Service.ServerInfo>> ask =
+          servers ->
+              servers.stream()
+                  .filter(server -> server.id().equals(name))
+                  .map(server -> securityConfig.urlOf(server.address()) + path)
+                  .findAny()
+                  .ifPresentOrElse(
+                      url -> Relay.ask(url, authorization, bridge.onLoop(this::respond)),
+                      () ->
+                          refuse(
+                              new Reply(
+                                  new Answer.Invalid(
+                                      Answer.Invalid.Reason.NO_SUCH_SERVER,
+                                      "there is no server " + name),
+                                  null)));
+      charged(
+          charge ->
+              bridge.<List<Service.ServerInfo>>inquire(
+                  Service::servers, ResponseJson::bytesOfServers, charge, ask, this::refuse));
     }
 
     void metrics() {

@@ -98,11 +98,26 @@ public final class OriginPolicy {
                 && (isOwn(origin, request.headers().get(HOST, ""))
                     || servers.contains(origin)
                     || (isLocal && isLoopback(origin))
-                    || Globs.anyMatches(named, origin)));
+                    || Globs.anyMatches(named, origin)
+                    || (!request.headers().contains(ORIGIN) && isNamedHost(origin))));
     if (!isPermitted) {
       hasRefusedOrigin = true;
     }
     return isPermitted;
+  }
+
+  /**
+   * A guessed origin has only the {@code Host} header to go by, from which a proxy has taken the
+   * scheme and perhaps the port. Neither matters, since no site can point a named host elsewhere.
+   */
+  private boolean isNamedHost(String origin) {
+    String host = hostOf(normal(origin));
+    return FIXED_HOST.matcher(host).matches()
+        || Globs.anyMatches(named.stream().map(OriginPolicy::hostOf).toList(), host);
+  }
+
+  private static String hostOf(String origin) {
+    return origin.replaceFirst("^[^/]*://", "").replaceFirst("\\.?(:(\\d+|\\*))?$", "");
   }
 
   /**
@@ -132,6 +147,12 @@ public final class OriginPolicy {
   }
 
   RequestDeniedException denial(HttpRequest request) {
+    if (!request.headers().contains(ORIGIN)) {
+      return new RequestDeniedException(
+          Answer.Invalid.Reason.FORBIDDEN,
+          "a request with Accept-Language may come from a page of %s; start this server with --allow-origin for that, have a proxy pass on the Host header, or leave out Accept-Language"
+              .formatted(RequestDeniedException.quote(String.valueOf(originOf(request)))));
+    }
     return new RequestDeniedException(
         Answer.Invalid.Reason.FORBIDDEN,
         "pages of %s may not call this server, unless it is started with --allow-origin for them"
@@ -163,6 +184,8 @@ public final class OriginPolicy {
 
   /** Normalises a URL to the form in which a browser sends an origin. */
   private static String normal(String url) {
-    return url.toLowerCase(Locale.ROOT).replaceFirst("^(http://.*):80$|^(https://.*):443$", "$1$2");
+    return url.toLowerCase(Locale.ROOT)
+        .replaceFirst("/$", "")
+        .replaceFirst("^(http://.*):80$|^(https://.*):443$", "$1$2");
   }
 }

@@ -2,10 +2,15 @@ package tessera.server.gateway.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderNames.CACHE_CONTROL;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_SECURITY_POLICY;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpHeaderNames.ETAG;
+import static io.netty.handler.codec.http.HttpHeaderNames.IF_NONE_MATCH;
+import static io.netty.handler.codec.http.HttpHeaderNames.LOCATION;
+import static io.netty.handler.codec.http.HttpHeaderNames.USER_AGENT;
 import static io.netty.handler.codec.http.HttpHeaderNames.VARY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -16,13 +21,19 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +58,15 @@ public final class StaticFiles {
           "svg", "image/svg+xml",
           "woff2", "font/woff2");
 
-  private record Asset(String type, byte[] plain, byte @Nullable [] gzipped) {}
+  private static final Pattern OF_ANY_BUILD = Pattern.compile(HASHED + "([\\w-]+\\.\\w+)");
+  private static final Pattern TRIES = Pattern.compile("\\?x-try=(\\d\\d?)$");
+
+  /** Browsers follow 20 redirections. */
+  private static final int MAX_TRIES = 18;
+
+  /** Only the page has a tag, by which a browser learns that its copy is current. */
+  private record Asset(
+      String type, byte[] plain, byte @Nullable [] gzipped, @Nullable String tag) {}
 
   private final Map<String, Asset> assets;
   private final String policy;
@@ -79,7 +98,7 @@ public final class StaticFiles {
         if (type != null) {
           Path packed = Path.of(file + ".gz");
           byte[] gzipped = Files.exists(packed) ? Files.readAllBytes(packed) : null;
-          assets.put(path, new Asset(type, Files.readAllBytes(file), gzipped));
+          assets.put(path, new Asset(type, Files.readAllBytes(file), gzipped, null));
         }
       }
     }
@@ -92,19 +111,37 @@ public final class StaticFiles {
             .replace("{{servers}}", String.join(" ", fallbacks))
             .replace("{{dev-controls}}", devControls == null ? "" : devControls)
             .replace("{{sign-in}}", signIn == null ? "" : signIn.toAttribute());
-    assets.put("/", new Asset(index.type(), html.getBytes(UTF_8), null));
-    return new StaticFiles(
-        assets,
+    WholePage page;
+    try {
+      page =
+          WholePage.of(html, path -> Optional.ofNullable(assets.get(path)).orElseThrow().plain());
+    } catch (NoSuchElementException e) {
+      throw new IOException("index.html names a file that is not in " + root, e);
+    }
+    String policy =
         policy(
+            page,
             Stream.concat(fallbacks.stream(), Stream.ofNullable(devControls)),
-            Stream.ofNullable(signIn).flatMap(PageSignIn::origins)));
+            Stream.ofNullable(signIn).flatMap(PageSignIn::origins));
+    byte[] plain = page.html().getBytes(UTF_8);
+    String tag = "W/\"" + WholePage.sha256(html + policy) + '"';
+    assets.put("/", new Asset(index.type(), plain, gzip(plain), tag));
+    return new StaticFiles(assets, policy);
+  }
+
+  private static byte[] gzip(byte[] plain) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(packed)) {
+      out.write(plain);
+    }
+    return packed.toByteArray();
   }
 
   /**
    * Builds the content security policy. Even an injected script could load nothing, and could send
    * the token only to the cluster and its identity provider.
    */
-  private static String policy(Stream<String> servers, Stream<String> provider) {
+  private static String policy(WholePage page, Stream<String> servers, Stream<String> provider) {
     String others =
         Stream.concat(
                 servers.flatMap(url -> Stream.of(url, url.replaceFirst("^http", "ws"))), provider)
@@ -112,8 +149,11 @@ public final class StaticFiles {
                 url ->
                     " " + url.replaceFirst("\\[.*]", "*")) // A policy cannot name an IPv6 address.
             .collect(joining());
-    return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self';"
-        + " font-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+    return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'"
+        + page.scriptHashes()
+        + "; style-src 'self'"
+        + page.styleHashes()
+        + "; img-src 'self' data:; font-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
         + " connect-src 'self'"
         + others;
   }
@@ -122,7 +162,15 @@ public final class StaticFiles {
   @Nullable FullHttpResponse serve(HttpRequest request, String path) {
     Asset asset = assets.get(path);
     if (asset == null) {
-      return null;
+      return tryAnotherServer(request, path);
+    } else if (asset.tag() != null
+        && request.headers().containsValue(IF_NONE_MATCH, asset.tag(), false)) {
+      var same = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NOT_MODIFIED);
+      same.headers()
+          .set(ETAG, asset.tag())
+          .set(CACHE_CONTROL, "no-cache")
+          .set(VARY, ACCEPT_ENCODING);
+      return same;
     }
     byte[] gzipped =
         request.headers().containsValue(ACCEPT_ENCODING, "gzip", true) ? asset.gzipped() : null;
@@ -142,6 +190,34 @@ public final class StaticFiles {
     if (gzipped != null) {
       response.headers().set(CONTENT_ENCODING, "gzip");
     }
+    if (asset.tag() != null) {
+      response.headers().set(ETAG, asset.tag());
+    }
+    return response;
+  }
+
+  /**
+   * Has a browser ask again for a file of another build, so that a balancer can choose another
+   * server. The page of an earlier release is not {@linkplain WholePage whole}.
+   */
+  private static @Nullable FullHttpResponse tryAnotherServer(HttpRequest request, String path) {
+    Matcher file = OF_ANY_BUILD.matcher(path);
+    if (!file.matches() || !request.headers().get(USER_AGENT, "").startsWith("Mozilla/")) {
+      return null;
+    }
+    Matcher given = TRIES.matcher(request.uri());
+    int tries = given.find() ? Integer.parseInt(given.group(1)) : 0;
+    if (tries >= MAX_TRIES) {
+      return null;
+    }
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.TEMPORARY_REDIRECT);
+    response
+        .headers()
+        .set(LOCATION, file.group(1) + "?x-try=" + (tries + 1))
+        .set(CACHE_CONTROL, "no-store")
+        .set(CONNECTION, "close") // A balancer of connections chooses only for a new one.
+        .setInt(CONTENT_LENGTH, 0);
     return response;
   }
 }

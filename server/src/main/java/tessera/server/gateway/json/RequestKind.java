@@ -29,6 +29,7 @@ public enum RequestKind {
   ARCHIVAL("", "copies bases cluster server"),
   AUDIT("", "from cluster server"),
   EDIT_TIMES("", "minutes cluster server"),
+  RELAY("", "path"),
   REPLICAS("", "cluster server"),
   SAMPLE("", "at cluster server"),
 
