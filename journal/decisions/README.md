@@ -14,6 +14,7 @@
 - [Where the audit log is kept](audit-log.md)
 - [Taking a consistent backup without pausing edits](backup.md)
 - [Fuzzing the decoders, and bounding the memory that clients can use](bad-input.md)
+- [Working behind proxies](behind-proxies.md)
 - [The berth plan: validating an edit on a draft before applying it](berth-plan.md)
 - [Why a deleted board's name is never reused](boards-made-again.md)
 - [Checking an accepted loss that is real](checking-real-losses.md)
