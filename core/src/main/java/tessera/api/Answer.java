@@ -27,6 +27,7 @@ public sealed interface Answer
         Answer.Listing,
         Answer.Batch,
         Answer.Lacking,
+        CatalogAnswer,
         Report {
   /** Returns this answer as the API shows it. */
   default Answer forClients() {
@@ -118,6 +119,24 @@ public sealed interface Answer
     public @Nullable String presentEra() {
       String start = BEFORE_LOSS.message + PRESENT_ERA;
       return message.startsWith(start) ? message.substring(start.length()) : null;
+    }
+
+    private static final String DELETED = " is deleted; `tessera board undelete` brings it back";
+
+    /** The answer for a board that is deleted, and not yet purged. */
+    public static Invalid deleted(String board) {
+      return new Invalid(Reason.NO_SUCH_BOARD, "board " + board + DELETED);
+    }
+
+    /** The answer to a request that would make that board again. */
+    public static Invalid existsDeleted(String board) {
+      return new Invalid(Reason.CONFLICT, "board " + board + DELETED);
+    }
+
+    /** Whether this is one of those two answers. */
+    public boolean isAboutDeletedBoard() {
+      return (reason == Reason.NO_SUCH_BOARD || reason == Reason.CONFLICT)
+          && message.endsWith(DELETED);
     }
 
     /** Ends the message about a board that is written off. */

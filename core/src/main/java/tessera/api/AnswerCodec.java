@@ -38,7 +38,10 @@ public final class AnswerCodec {
     FOUND_IN_ERA,
     CUT_IN_ERAS,
     EDITS_WITH_BASES,
-    PAST
+    PAST,
+    CATALOG,
+    FOUND_WITH_FACTS,
+    CUT_WITH_FACTS
   }
 
   private AnswerCodec() {}
@@ -65,6 +68,13 @@ public final class AnswerCodec {
       out.choice(Kind.UNKNOWN).string(unknown.message());
     } else if (answer instanceof Answer.Invalid invalid) {
       out.choice(Kind.INVALID).choice(invalid.reason()).string(invalid.message());
+    } else if (answer instanceof CatalogAnswer catalog) {
+      catalog.write(out.choice(Kind.CATALOG));
+    } else if (answer instanceof Answer.Found found && found.snapshot().facts() != null) {
+      EventCodec.writeSnapshotWithFacts(found.snapshot(), out.choice(Kind.FOUND_WITH_FACTS));
+    } else if (answer instanceof Answer.Cut cut
+        && cut.boards().stream().anyMatch(board -> board.facts() != null)) {
+      out.choice(Kind.CUT_WITH_FACTS).list(cut.boards(), EventCodec::writeSnapshotWithFacts);
     } else if (answer instanceof Answer.Found found && found.snapshot().namesEra()) {
       EventCodec.writeSnapshotInEra(found.snapshot(), out.choice(Kind.FOUND_IN_ERA));
     } else if (answer instanceof Answer.Found found) {
@@ -157,6 +167,9 @@ public final class AnswerCodec {
       case FOUND -> new Answer.Found(EventCodec.readSnapshot(in));
       case FOUND_IN_ERA -> new Answer.Found(EventCodec.readSnapshotInEra(in));
       case CUT_IN_ERAS -> new Answer.Cut(in.list(EventCodec::readSnapshotInEra));
+      case CATALOG -> CatalogAnswer.read(in);
+      case FOUND_WITH_FACTS -> new Answer.Found(EventCodec.readSnapshotWithFacts(in));
+      case CUT_WITH_FACTS -> new Answer.Cut(in.list(EventCodec::readSnapshotWithFacts));
       case REACHED -> new Answer.Reached(in.number());
       case EDITS -> new Answer.Edits(in.list(EventCodec::readEdit));
       case EDITS_WITH_BASES ->

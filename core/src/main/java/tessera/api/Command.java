@@ -54,7 +54,7 @@ public sealed interface Command extends Request {
 
   record Resize(String board, int replicas) implements Command {}
 
-  /** Deletes a board. The answer comes once the board is gone. */
+  /** Purges a board. The answer comes once the board is gone. */
   record Delete(String board) implements Command {}
 
   /**
@@ -261,6 +261,9 @@ public sealed interface Command extends Request {
    * decider has left an {@link OwedCommit}, and otherwise what a request for that board gets.
    */
   record Recall(MultiBoardStep.Remind reminder) implements Inquiry {}
+
+  /** Asks whether a board was purged. The answer is {@link Report.Accepted} if it was. */
+  record FindPurged(String board) implements Inquiry {}
 
   /** Asks which era of a board the directory lists now. The answer has it as its {@code seq}. */
   record FindEra(String board) implements Inquiry {}

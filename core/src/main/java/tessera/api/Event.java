@@ -35,6 +35,7 @@ public sealed interface Event {
    *
    * @param sha256 the {@link StateDigest}, which a gateway adds for a reader that asks; it is not
    *     sent to peers
+   * @param facts only the answer to a read has them, from format 13 on
    */
   record Snapshot(
       String board,
@@ -44,20 +45,25 @@ public sealed interface Event {
       byte[] stateJson,
       List<Held> pending,
       EraId era,
-      @Nullable String sha256)
+      @Nullable String sha256,
+      @Nullable BoardFacts facts)
       implements Event {
     public Snapshot(
         String board, long seq, StateHash hash, long view, byte[] stateJson, List<Held> pending) {
-      this(board, seq, hash, view, stateJson, pending, EraId.FIRST, null);
+      this(board, seq, hash, view, stateJson, pending, EraId.FIRST, null, null);
     }
 
     public Snapshot withSha256() {
       String digest = StateDigest.of(stateJson);
-      return new Snapshot(board, seq, hash, view, stateJson, pending, era, digest);
+      return new Snapshot(board, seq, hash, view, stateJson, pending, era, digest, facts);
     }
 
     public Snapshot inEra(EraId other) {
-      return new Snapshot(board, seq, hash, view, stateJson, pending, other, sha256);
+      return new Snapshot(board, seq, hash, view, stateJson, pending, other, sha256, facts);
+    }
+
+    public Snapshot with(BoardFacts told) {
+      return new Snapshot(board, seq, hash, view, stateJson, pending, era, sha256, told);
     }
 
     /** Whether it needs an encoding with an era, which only format 13 and later ones have. */
@@ -182,6 +188,12 @@ public sealed interface Event {
       this(board, false);
     }
   }
+
+  /**
+   * A replica's last event, once a read barrier has shown that the board is deleted. The watcher's
+   * own server turns it into {@link Ended}.
+   */
+  record Deleted(String board) implements Event {}
 
   /** This server has regained contact with the board's majority. */
   record Live(String board) implements Event {}

@@ -22,7 +22,8 @@ public final class EventCodec {
     PENDING,
     ENDED,
     EDIT,
-    SNAPSHOT_IN_ERA
+    SNAPSHOT_IN_ERA,
+    DELETED
   }
 
   private EventCodec() {}
@@ -39,6 +40,8 @@ public final class EventCodec {
       out.list(view.members(), ServerId::write);
     } else if (event instanceof Event.Stalled stalled) {
       out.choice(Kind.STALLED).string(stalled.board()).string(stalled.reason());
+    } else if (event instanceof Event.Deleted) {
+      out.choice(Kind.DELETED).string(event.board());
     } else if (event instanceof Event.Ended) {
       out.choice(Kind.ENDED).string(event.board());
     } else if (event instanceof Event.Pending pending) {
@@ -60,6 +63,7 @@ public final class EventCodec {
       case VIEW -> new Event.View(in.string(), in.number(), in.number(), in.list(ServerId::read));
       case STALLED -> new Event.Stalled(in.string(), in.string());
       case ENDED -> new Event.Ended(in.string());
+      case DELETED -> new Event.Deleted(in.string());
       case LIVE -> new Event.Live(in.string());
       case PENDING -> new Event.Pending(in.string(), in.list(EventCodec::readHeld));
     };
@@ -89,6 +93,20 @@ public final class EventCodec {
 
   static Event.Snapshot readSnapshotInEra(Decoder in) {
     return readSnapshot(in).inEra(EraId.read(in));
+  }
+
+  static void writeSnapshotWithFacts(Event.Snapshot snapshot, Encoder out) {
+    writeSnapshotInEra(snapshot, out);
+    BoardFacts facts = snapshot.facts();
+    out.flag(facts != null);
+    if (facts != null) {
+      facts.write(out);
+    }
+  }
+
+  static Event.Snapshot readSnapshotWithFacts(Decoder in) {
+    Event.Snapshot snapshot = readSnapshotInEra(in);
+    return in.flag() ? snapshot.with(BoardFacts.read(in)) : snapshot;
   }
 
   static void writeUntimedEdit(Event.Edit edit, Encoder out) {

@@ -21,6 +21,7 @@ public sealed interface Request
         Request.Batch,
         Request.Redo,
         Command,
+        CatalogRequest,
         MultiBoardStep,
         PastRequest,
         BackupRequest {

@@ -36,7 +36,8 @@ public final class RequestCodec {
     UNDATED_EDIT,
     REQUIRE_AT,
     EDIT_SENT_IN,
-    PAST
+    PAST,
+    CATALOG
   }
 
   private RequestCodec() {}
@@ -102,6 +103,8 @@ public final class RequestCodec {
       step.write(out.choice(Kind.STEP));
     } else if (request instanceof PastRequest past) {
       past.write(out.choice(Kind.PAST));
+    } else if (request instanceof CatalogRequest catalog) {
+      catalog.write(out.choice(Kind.CATALOG));
     } else if (request instanceof Request.Redo) {
       out.choice(Kind.REDO);
     } else if (request instanceof BackupRequest backup) {
@@ -147,6 +150,7 @@ public final class RequestCodec {
       case FOUND_CLUSTER ->
           new Request.FoundCluster(in.choice(Request.FoundCluster.Step.values()), in.int31());
       case READ_CUT -> new Request.ReadCut(in.list(Decoder::string));
+      case CATALOG -> CatalogRequest.read(in);
       case ARCHIVAL -> BackupRequest.read(in);
       case REDO -> {
         in.rest();

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 import tessera.base.Address;
+import tessera.base.Formats;
 import tessera.base.MetricValues;
 import tessera.base.ServerId;
 import tessera.base.WaitTracer;
@@ -74,6 +75,11 @@ public interface Service {
 
   /** Returns the id of the cluster that this server has joined, or 0 if it has joined none. */
   long cluster();
+
+  /** Returns the cluster's active format, as far as this server knows. */
+  default int format() {
+    return Formats.DISK.newest();
+  }
 
   /** Finds whether this server has joined the cluster and its replicas have caught up. */
   void readiness(Consumer<Boolean> found);

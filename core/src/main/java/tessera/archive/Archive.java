@@ -200,6 +200,11 @@ public final class Archive {
     return upkeep.hasReadAll();
   }
 
+  /** Returns for how long processes have run on this lane's log. See {@link RunningTime}. */
+  public long runningMillis() {
+    return runningTime.millis();
+  }
+
   RunningTime runningTime() {
     return runningTime;
   }

@@ -3,6 +3,7 @@ package tessera.backup;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.api.BoardMarks;
 import tessera.api.EraId;
 import tessera.api.SavedTally;
 import tessera.base.Address;
@@ -30,18 +31,21 @@ public record BackupOrigin(
    * @param timeMillis the time by the board's servers, or 0 if its history never expires
    * @param era what a restore goes on from, so that its clients' earlier versions stay valid
    */
-  public record Board(String branch, long timeMillis, EraId era, SavedTally tally) {
+  public record Board(
+      String branch, long timeMillis, EraId era, SavedTally tally, BoardMarks marks) {
     public Board(String branch, long timeMillis) {
-      this(branch, timeMillis, EraId.FIRST, SavedTally.UNKNOWN);
+      this(branch, timeMillis, EraId.FIRST, SavedTally.UNKNOWN, BoardMarks.NONE);
     }
 
     private static Board read(Decoder in) {
-      return new Board(in.string(), in.number(), EraId.read(in), SavedTally.read(in));
+      return new Board(
+          in.string(), in.number(), EraId.read(in), SavedTally.read(in), BoardMarks.read(in));
     }
 
     private void write(Encoder out) {
       era.write(out.string(branch).number(timeMillis));
       tally.write(out);
+      marks.write(out);
     }
   }
 
@@ -57,6 +61,13 @@ public record BackupOrigin(
   SavedTally tallyOf(String board) {
     Board saved = boards.get(board);
     return saved == null ? SavedTally.UNKNOWN : saved.tally();
+  }
+
+  /** A board that was about to be purged is restored as deleted, so that it can be brought back. */
+  BoardMarks marksOf(String board) {
+    Board saved = boards.get(board);
+    BoardMarks marks = saved == null ? BoardMarks.NONE : saved.marks();
+    return marks.isDeleted() ? marks.then(BoardMarks.Condition.DELETED) : marks;
   }
 
   static BackupOrigin read(Decoder in) {

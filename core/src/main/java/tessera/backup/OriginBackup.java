@@ -1,10 +1,13 @@
 package tessera.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.api.BackupRequest;
+import tessera.api.BoardMarks;
 import tessera.api.EraId;
 import tessera.api.RecoveredName;
 import tessera.api.Report;
@@ -92,7 +95,13 @@ final class OriginBackup {
         EraId era = EraId.parse(found.era()).upTo(board.seq());
         SavedTally tally = tallies.getOrDefault(board.spec().name(), SavedTally.UNKNOWN);
         described.put(
-            board.spec().name(), new BackupOrigin.Board(branch, found.timeMillis(), era, tally));
+            board.spec().name(),
+            new BackupOrigin.Board(
+                branch,
+                found.timeMillis(),
+                era,
+                tally,
+                requireNonNullElse(found.marks(), BoardMarks.NONE)));
       }
     }
     return described;

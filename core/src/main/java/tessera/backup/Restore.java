@@ -267,7 +267,8 @@ public final class Restore {
             cut.state(),
             cut.judged(),
             era,
-            archive.manifest().origin().tallyOf(board.spec().name()));
+            archive.manifest().origin().tallyOf(board.spec().name()),
+            archive.manifest().origin().marksOf(board.spec().name()));
     String name = board.spec().name();
     send(
         name,

@@ -141,7 +141,8 @@ public final class BackupReader {
         machine.eraId().toString(),
         machine.tally().hasOverflowed()
             ? null
-            : new Report.Provenance.Moves(machine.era(), machine.tally().save(isRestored)));
+            : new Report.Provenance.Moves(machine.era(), machine.tally().save(isRestored)),
+        machine.marks());
   }
 
   private static Answer mark(Board board) {

@@ -143,7 +143,8 @@ final class BoardAccount {
             ? uploadBytes
             : bytesOf(machine.content().state(), machine.dedupTable())
                 + openBytes(machine)
-                + machine.tally().bytes();
+                + machine.tally().bytes()
+                + machine.marksBytes();
     if (bytes != countedBytes) {
       memory.states().add(bytes - countedBytes);
       countedBytes = bytes;

@@ -204,8 +204,8 @@ public final class BoardTable {
   }
 
   /**
-   * The listener is called after a board is created or restored, installs a view, or changes
-   * status.
+   * The listener is called after a board is created or restored, installs a view, or changes its
+   * status or its marks.
    */
   public void addListener(Consumer<Board> listener) {
     listeners.add(listener);
@@ -247,7 +247,7 @@ public final class BoardTable {
     resources.histories().usePeerPages(peerPages);
   }
 
-  Archive archive() {
+  public Archive archive() {
     return resources.histories().archive();
   }
 

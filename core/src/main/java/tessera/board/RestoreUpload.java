@@ -150,6 +150,9 @@ public final class RestoreUpload {
       if (format >= Formats.BACKUP_PROVENANCE) {
         machine.tally().carryOver(whole.tally());
       }
+      if (format >= Formats.BOARD_MARKS) {
+        machine.setMarks(whole.marks());
+      }
       return machine;
     } catch (RuntimeException unfit) {
       // The message is in every replica's log, so an exception here would crash them all.

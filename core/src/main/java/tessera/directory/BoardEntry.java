@@ -19,10 +19,12 @@ import tessera.group.api.Roster;
  * @param target the servers that the roster is moving to, or empty if no move is in progress
  * @param founding null once the board is founded. Until then the board accepts no edits, so its
  *     group may be abandoned and replaced. Afterwards the board keeps its group permanently
- * @param isClosing whether the board is being deleted
+ * @param isClosing whether the board is being purged
  * @param rate the edits a second that the board's sequencer last reported. It is left out for a
  *     quiet board, so that older data keeps its hash
  * @param restoredBytes the heap that the board took when it was restored from a backup, or null
+ * @param deleted true if the board has reported that it is deleted and not purged, and otherwise
+ *     left out. Only listings heed it, since the board's own mark is authoritative
  */
 public record BoardEntry(
     String name,
@@ -34,7 +36,8 @@ public record BoardEntry(
     @Nullable Founding founding,
     boolean isClosing,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rate,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer restoredBytes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer restoredBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean deleted) {
   /**
    * A board with this many edits a second is placed by its load. Others are only counted, because a
    * hot server can pass their tokens away, and then spends little on them.
@@ -73,7 +76,11 @@ public record BoardEntry(
       List<ServerId> target,
       @Nullable Founding founding,
       boolean isClosing) {
-    this(name, settings, group, roster, replicas, target, founding, isClosing, null, null);
+    this(name, settings, group, roster, replicas, target, founding, isClosing, null, null, null);
+  }
+
+  public boolean isNotedDeleted() {
+    return deleted != null;
   }
 
   public int reportedRate() {
@@ -158,22 +165,62 @@ public record BoardEntry(
 
   BoardEntry named(String other) {
     return new BoardEntry(
-        other, settings, group, roster, replicas, target, founding, isClosing, rate, restoredBytes);
+        other,
+        settings,
+        group,
+        roster,
+        replicas,
+        target,
+        founding,
+        isClosing,
+        rate,
+        restoredBytes,
+        deleted);
   }
 
   BoardEntry founded() {
     return new BoardEntry(
-        name, settings, group, roster, replicas, target, null, isClosing, rate, restoredBytes);
+        name,
+        settings,
+        group,
+        roster,
+        replicas,
+        target,
+        null,
+        isClosing,
+        rate,
+        restoredBytes,
+        deleted);
   }
 
   BoardEntry boundFor(List<ServerId> servers) {
     return new BoardEntry(
-        name, settings, group, roster, replicas, servers, founding, isClosing, rate, restoredBytes);
+        name,
+        settings,
+        group,
+        roster,
+        replicas,
+        servers,
+        founding,
+        isClosing,
+        rate,
+        restoredBytes,
+        deleted);
   }
 
   BoardEntry resized(int count) {
     return new BoardEntry(
-        name, settings, group, roster, count, List.of(), founding, isClosing, rate, restoredBytes);
+        name,
+        settings,
+        group,
+        roster,
+        count,
+        List.of(),
+        founding,
+        isClosing,
+        rate,
+        restoredBytes,
+        deleted);
   }
 
   BoardEntry withRate(int editsPerSecond) {
@@ -188,12 +235,38 @@ public record BoardEntry(
         founding,
         isClosing,
         reported,
-        restoredBytes);
+        restoredBytes,
+        deleted);
   }
 
   BoardEntry withClosing(boolean closing) {
     return new BoardEntry(
-        name, settings, group, roster, replicas, target, founding, closing, rate, restoredBytes);
+        name,
+        settings,
+        group,
+        roster,
+        replicas,
+        target,
+        founding,
+        closing,
+        rate,
+        restoredBytes,
+        deleted);
+  }
+
+  BoardEntry notedDeleted(boolean is) {
+    return new BoardEntry(
+        name,
+        settings,
+        group,
+        roster,
+        replicas,
+        target,
+        founding,
+        isClosing,
+        rate,
+        restoredBytes,
+        is ? true : null);
   }
 
   boolean isTarget(Roster other) {
@@ -208,6 +281,16 @@ public record BoardEntry(
 
     List<ServerId> left = isTarget(installed) || installed.isDecreed() ? List.of() : target;
     return new BoardEntry(
-        name, settings, group, installed, replicas, left, founding, isClosing, rate, restoredBytes);
+        name,
+        settings,
+        group,
+        installed,
+        replicas,
+        left,
+        founding,
+        isClosing,
+        rate,
+        restoredBytes,
+        deleted);
   }
 }

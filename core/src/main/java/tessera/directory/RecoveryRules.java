@@ -154,7 +154,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
             null,
             known.isClosing() || (offered.isClosing() && !hasIssuedEraOf(copy, known)),
             known.rate(),
-            known.restoredBytes());
+            known.restoredBytes(),
+            known.deleted());
     if (offered.roster().epoch() > known.roster().epoch()) {
       merged = merged.at(offered.roster());
     }

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.KeptCopyName;
@@ -135,6 +136,7 @@ public final class Fence implements DirectoryMirror.Listener {
         || request instanceof Request.CreateBoard
         || request instanceof Request.Retention
         || request instanceof PastRequest
+        || request instanceof CatalogRequest
         || request instanceof BackupRequest
         || request instanceof Command.Resize;
   }

@@ -1,7 +1,12 @@
 package tessera.node;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.function.Consumer;
 import tessera.admission.AdmissionQueue;
 import tessera.admission.AdmissionSettings;
+import tessera.api.Answer;
+import tessera.api.Request;
 import tessera.api.ServerHeap;
 import tessera.api.Siblings;
 import tessera.base.ClusterId;
@@ -9,6 +14,7 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
+import tessera.catalog.Catalog;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.ClusterBootstrap;
@@ -27,6 +33,7 @@ final class ClientStack {
   private final OwnReplicas ownReplicas;
   private final FleetLister fleetLister;
   private final ReplicaLister replicaLister;
+  final Catalog catalog;
   final NodeService service;
 
   ClientStack(
@@ -80,6 +87,18 @@ final class ClientStack {
             clock);
     this.replicaLister =
         new ReplicaLister(siblings.map(lane -> lane.replicaLister), inspector, clock);
+    this.catalog =
+        new Catalog(
+            boardStack.boards,
+            mirror,
+            directoryStack.directory,
+            resolver,
+            directoryStack.router,
+            (request, deadlineNanos, answer) ->
+                submit(request, deadlineNanos - clock.nanos(), answer),
+            stack.log(),
+            deadlines,
+            clock);
     this.service =
         new NodeService(
             name,
@@ -119,6 +138,13 @@ final class ClientStack {
                 clock,
                 metrics),
             deadlines,
-            copies.copyRouter);
+            copies.copyRouter,
+            catalog);
+  }
+
+  /** Breaks a construction cycle: the service dispatches the catalog's requests too. */
+  private void submit(Request request, long timeoutNanos, Consumer<Answer> answer) {
+    long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, timeoutNanos));
+    service.submit(request, timeoutMillis, reply -> answer.accept(reply.answer()));
   }
 }

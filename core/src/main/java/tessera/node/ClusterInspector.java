@@ -203,7 +203,7 @@ final class ClusterInspector {
   private Map<String, List<ServerId>> placementOf(List<BoardEntry> slice) {
     var rosters = new LinkedHashMap<String, List<ServerId>>();
     for (BoardEntry board : slice) {
-      if (board.founding() == null && !board.isDirectory()) {
+      if (board.founding() == null && !board.isDirectory() && !board.isNotedDeleted()) {
         rosters.put(
             board.name(), sequencerFirst(new Route(board.name(), board.group(), board.roster())));
       }
@@ -271,6 +271,10 @@ final class ClusterInspector {
 
   boolean isRestored() {
     return mirror.directory().isRestored();
+  }
+
+  int format() {
+    return mirror.directory().format();
   }
 
   boolean hasFormat(int format) {

@@ -79,6 +79,8 @@ record DirectoryRequestHandler(
       answer.accept(ClusterCheck.rollOf(mirror.directory()));
     } else if (request instanceof Command.Recall recall) {
       recall(recall.reminder(), deadlineNanos, answer);
+    } else if (request instanceof Command.FindPurged find) {
+      findPurged(find.board(), deadlineNanos, answer);
     } else if (request instanceof Command.FindEra find) {
       findEra(find.board(), deadlineNanos, answer);
     } else if (request instanceof Command.Describe describe) {
@@ -160,6 +162,17 @@ record DirectoryRequestHandler(
                     .filter(Objects::nonNull)
                     .findAny()
                     .orElse(failure)));
+  }
+
+  private void findPurged(String name, long deadlineNanos, Consumer<Answer> answer) {
+    resolver.catchUp(
+        deadlineNanos,
+        () ->
+            answer.accept(
+                mirror.directory().wasDeleted(name)
+                    ? new Report.Accepted(name + " is purged")
+                    : BoardResolver.noSuchBoard(name)),
+        () -> answer.accept(RoutingRefusals.catchingUp("the directory did not answer in time")));
   }
 
   private void findEra(String name, long deadlineNanos, Consumer<Answer> answer) {

@@ -29,6 +29,7 @@ final class MultiBoardRequestHandler {
   private final AppRegistry apps;
   private final TimeoutQueue deadlines;
   private final CutRoom cutRoom;
+  private final DeletedPartners deletedBoards;
   private long reads;
 
   MultiBoardRequestHandler(
@@ -40,6 +41,7 @@ final class MultiBoardRequestHandler {
       ServerHeap heap,
       TimeoutQueue deadlines) {
     this.cutRoom = new CutRoom(heap);
+    this.deletedBoards = new DeletedPartners(resolver);
     this.self = self;
     this.resolver = resolver;
     this.format = format;
@@ -57,11 +59,17 @@ final class MultiBoardRequestHandler {
     List<Request.Part> parts =
         edit.parts().stream().sorted(Comparator.comparing(Request.Part::board)).toList();
     Request.Edit sorted = edit.withParts(parts);
-    vet(
-        sorted,
-        parts.size() - 1,
-        deadlineNanos,
-        given -> onAnswered(sorted, given, deadlineNanos, reply));
+    Consumer<Reply> answer = given -> onAnswered(sorted, given, deadlineNanos, reply);
+    String suspect = deletedBoards.suspectAmong(parts);
+    if (suspect == null) {
+      vet(sorted, parts.size() - 1, deadlineNanos, answer);
+    } else {
+      deletedBoards.check(
+          suspect,
+          deadlineNanos,
+          answer,
+          () -> vet(sorted, parts.size() - 1, deadlineNanos, answer));
+    }
   }
 
   private void onAnswered(
@@ -71,7 +79,10 @@ final class MultiBoardRequestHandler {
       // This server sends the voters nothing, so it would never learn that one was deleted.
       resolver.recheck(no.board());
     }
-    if (mayHideOutcome(given.answer()) && format.number() >= Formats.OUTCOME_LOOKUP) {
+    if (given.answer() instanceof Answer.Rejected no && deletedBoards.noteIn(no)) {
+      // The abort may be an earlier attempt's, and the board may be back since.
+      deletedBoards.check(no.board(), deadlineNanos, reply, () -> reply.accept(given));
+    } else if (mayHideOutcome(given.answer()) && format.number() >= Formats.OUTCOME_LOOKUP) {
       new OutcomeLookup(given, reply).ask(edit, 0, deadlineNanos);
     } else {
       reply.accept(given);

@@ -106,6 +106,19 @@ final class WatchRequest implements Service.Watch {
     } else if (!route.roster().contains(self)) {
       answer(RoutingRefusals.catchingUp(self + " is rebuilding its replica of " + route.board()));
     } else if (replica != null
+        && replica.seemsDeleted()
+        && deadlines.nanos() + POLL_NANOS < deadlineNanos) {
+      replica.confirmDeletion(
+          isDeleted -> {
+            if (isDeleted) {
+              answer(Answer.Invalid.deleted(route.board()));
+            } else {
+              deadlines.after(
+                  POLL_NANOS, () -> beginLocally(route, self, resolver, boards, deadlines));
+            }
+          });
+    } else if (replica != null
+        && !replica.seemsDeleted()
         && (isMirrorCaughtUp || replica.group().status() != Group.Status.CATCHING_UP)) {
       setSource(replica.watch(after, event -> onLocalEvent(route.board(), event)));
       answer(new Answer.Watching());
@@ -161,7 +174,7 @@ final class WatchRequest implements Service.Watch {
    * stall.
    */
   private void onLocalEvent(String name, Event event) {
-    if (event instanceof Event.Ended) {
+    if (event instanceof Event.Ended || event instanceof Event.Deleted) {
       cancelled = true;
       events.accept(
           new Event.Ended(name)); // A replica that is erased while still empty has no name.

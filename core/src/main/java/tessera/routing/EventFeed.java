@@ -4,7 +4,7 @@ import tessera.api.Event;
 
 /**
  * Receives the events of one replica, on this server or another. No event arrives before {@link
- * #onOpened}.
+ * #onOpened}, except {@link Event.Deleted}.
  */
 interface EventFeed {
   /** Comes before {@link #onOpened}, if the feed will begin with missed edits up to this one. */

@@ -33,6 +33,8 @@ final class LocalFeeds {
     Board board = replicas.watchable(group);
     if (board == null) {
       return null;
+    } else if (board.seemsDeleted()) {
+      return LocalReplicaHandler.isStalled(board) ? null : new DeletionNotice(board, feed);
     }
     var tap = new Tap(group, board, after, feed);
     taps.computeIfAbsent(group, unused -> new LinkedHashSet<>()).add(tap);
@@ -60,6 +62,29 @@ final class LocalFeeds {
           tap.close();
         }
       }
+    }
+  }
+
+  /**
+   * Stands in for the feed of a board that seems deleted. It says so once that is sure, or closes.
+   */
+  private static final class DeletionNotice implements Service.Watch {
+    private boolean isCancelled;
+
+    DeletionNotice(Board board, EventFeed feed) {
+      board.confirmDeletion(
+          isDeleted -> {
+            if (!isCancelled && isDeleted) {
+              feed.onEvent(new Event.Deleted(board.name()));
+            } else if (!isCancelled) {
+              feed.onClosed();
+            }
+          });
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.CatalogRequest;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.api.PastRequest;
@@ -136,6 +137,8 @@ final class LocalReplicaHandler {
       board.checkEra(check, answer);
     } else if (request instanceof Request.Retention retention) {
       board.retention(retention, answer);
+    } else if (request instanceof CatalogRequest.ToBoard catalog) {
+      board.serve(catalog, answer);
     } else if (request instanceof Request.Barrier) {
       barrier(board, answer);
     } else if (request instanceof BackupRequest archival) {
@@ -212,6 +215,8 @@ final class LocalReplicaHandler {
       return check.board().equals(name);
     } else if (request instanceof Request.Retention retention) {
       return retention.board().equals(name);
+    } else if (request instanceof CatalogRequest.ToBoard catalog) {
+      return catalog.board().equals(name);
     } else if (request instanceof Request.Barrier barrier) {
       return barrier.board().equals(name);
     }
@@ -222,7 +227,7 @@ final class LocalReplicaHandler {
   private static void serveDisplaced(
       Board board, String name, Request request, Consumer<Answer> answer) {
     if (request instanceof Request.Read read) {
-      board.read(
+      board.readEvenIfDeleted(
           read,
           given ->
               answer.accept(

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.HistoryGaps;
 import tessera.api.MultiBoardStep;
@@ -436,6 +437,7 @@ final class RequestForwarder {
     private void fail(Answer answer) {
       if (inDoubt
           && ((request instanceof Request.Referral referral && !referral.isQuestion())
+              || request instanceof CatalogRequest.SetMarks
               || (request instanceof Request.Retention retention && retention.isChange()))) {
         finish(new Answer.Unknown("the outcome is not known: ask again"), null);
       } else if (inDoubt && request instanceof Request.Edit) {

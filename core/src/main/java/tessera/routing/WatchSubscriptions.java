@@ -142,6 +142,15 @@ final class WatchSubscriptions {
       }
     }
 
+    void endAsDeleted(String board) {
+      if (unanswered != null) {
+        leave();
+        answer(Answer.Invalid.deleted(board));
+      } else {
+        end(board);
+      }
+    }
+
     void refuseUnlessBegun(String message) {
       if (unanswered != null) {
         leave();
@@ -361,7 +370,11 @@ final class WatchSubscriptions {
 
     @Override
     public void onEvent(Event event) {
-      if (!lead.admits(event)) {
+      if (event instanceof Event.Deleted) {
+        loading.remove(route.group(), this);
+        everyWatcher().forEach(watcher -> watcher.endAsDeleted(route.board()));
+        return;
+      } else if (!lead.admits(event)) {
         return;
       }
       if (Event.Stalled.isFarAhead(event)) {

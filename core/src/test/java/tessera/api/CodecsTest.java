@@ -24,6 +24,12 @@ import tessera.base.Member;
 import tessera.base.ServerId;
 
 class CodecsTest {
+  private static final BoardMarks MARKS =
+      new BoardMarks(3, Map.of("port", "rtm"), BoardMarks.Condition.DELETED);
+  private static final Event.Snapshot LABELLED =
+      new Event.Snapshot("north", 4, StateHash.ZERO, 1, new byte[] {'1'}, List.of())
+          .with(new BoardFacts("json", MARKS.labels()));
+
   private static final byte[] JSON = "{\"vessel\":\"Ægir\"}".getBytes(UTF_8);
   private static final StateHash HASH = new StateHash(-1, 2);
   private static final List<ServerId> SERVERS = List.of(new ServerId("s2"), new ServerId("s1"));
@@ -96,6 +102,12 @@ class CodecsTest {
         RequestCodec::write,
         RequestCodec::read,
         List.of(
+            new CatalogRequest.ReadMarks("north"),
+            new CatalogRequest.SetMarks("north", MARKS),
+            new CatalogRequest.Relabel("north", MARKS.labels(), List.of("old")),
+            new CatalogRequest.SetDeleted("north", true, false),
+            new CatalogRequest.AskDeletionAge(7, 3),
+            new Command.FindPurged("north"),
             new Request.Edit(
                 "ines",
                 "9f2c",
@@ -229,6 +241,9 @@ class CodecsTest {
         AnswerCodec::write,
         AnswerCodec::read,
         List.of(
+            new CatalogAnswer.Marks("north", MARKS, true),
+            new Answer.Found(LABELLED),
+            new Answer.Cut(List.of(LABELLED)),
             new Answer.Confirmed(Map.of("north", 42L, "south", 7L)),
             new Answer.Rejected("south", 6, "overlap", "with Aurora"),
             new Answer.Edits(List.of(), Map.of(7L, new byte[] {1, 2}), 9),
@@ -350,6 +365,7 @@ class CodecsTest {
         EventCodec::write,
         EventCodec::read,
         List.of(
+            new Event.Deleted("north"),
             SNAPSHOT,
             EDIT,
             new Event.View("north", 4, 8, SERVERS),

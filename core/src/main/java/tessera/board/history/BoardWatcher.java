@@ -114,11 +114,11 @@ public final class BoardWatcher {
     }
   }
 
-  /** Ends the stream, because the replica is gone. */
-  void close() {
+  /** Ends the stream, because the replica is gone or the board is deleted. */
+  void close(Event lastEvent) {
     if (phase != Simple.ENDED) {
       end();
-      events.accept(new Event.Ended(board.name()));
+      events.accept(lastEvent);
     }
   }
 

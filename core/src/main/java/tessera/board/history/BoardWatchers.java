@@ -188,10 +188,18 @@ public final class BoardWatchers {
   }
 
   public void close() {
+    endWith(new Event.Ended(board.name()));
+  }
+
+  public void endAsDeleted() {
+    endWith(new Event.Deleted(board.name()));
+  }
+
+  private void endWith(Event lastEvent) {
     flush();
     List<BoardWatcher> last = all();
     watchers.clear();
     copy = null;
-    last.forEach(BoardWatcher::close);
+    last.forEach(watcher -> watcher.close(lastEvent));
   }
 }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.AnswerCodec;
 import tessera.api.BackupRequest;
+import tessera.api.BoardMarks;
 import tessera.api.EditId;
 import tessera.api.Eras;
 import tessera.api.Event;
@@ -39,7 +40,8 @@ public sealed interface BoardMessage {
     RETRYING_EDIT,
     REDONE,
     SKIP,
-    REQUIRE_AT;
+    REQUIRE_AT,
+    SET_MARKS;
 
     private static final Kind[] ALL = values();
     private static final int BITS = 5;
@@ -139,6 +141,7 @@ public sealed interface BoardMessage {
       case REBASE -> new Rebase();
       case RETAIN -> new Retain(in.int31());
       case REQUIRE_AT -> new RequireAt(in.flag());
+      case SET_MARKS -> new SetMarks(BoardMarks.read(in));
       case SET_TIME_BACK -> new SetTimeBack(in.number(), in.number());
       case REDONE -> Redone.read(in);
       case SKIP -> new Skip(in.number(), in.number());
@@ -195,6 +198,14 @@ public sealed interface BoardMessage {
     @Override
     public void write(Encoder out, int format) {
       Kind.RETAIN.begin(out, format).number(days);
+    }
+  }
+
+  /** Sets the labels and the deletion mark, unless another change has come first. */
+  record SetMarks(BoardMarks next) implements BoardMessage {
+    @Override
+    public void write(Encoder out, int format) {
+      next.write(Kind.SET_MARKS.begin(out, format));
     }
   }
 

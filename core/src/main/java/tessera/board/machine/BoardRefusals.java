@@ -111,7 +111,7 @@ public final class BoardRefusals {
 
   public static Answer noRoomToGrow() {
     return overloaded(
-        "a server of this board is short of memory, so the board may not grow; shrink or delete boards, or add servers");
+        "a server of this board is short of memory, so the board may not grow; shrink or purge boards, or add servers");
   }
 
   public static Answer overloaded(String why) {
@@ -129,6 +129,19 @@ public final class BoardRefusals {
 
   public static Answer.Rejected aborted(String board, String why) {
     return new Answer.Rejected(board, 0, Answer.Rejected.ABORTED, why);
+  }
+
+  /** A deleted board's vote, and the outcome of a move for which no other board held anything. */
+  public static Answer.Rejected abortedByDeletion(String board) {
+    return aborted(board, "board " + board + " was deleted");
+  }
+
+  public static Answer.Rejected abortedByDeletionAfterHolds(String board) {
+    return aborted(board, "board " + board + " was deleted, and the others released their holds");
+  }
+
+  public static boolean isAbortedByDeletion(Answer.@Nullable Rejected given) {
+    return given != null && given.equals(abortedByDeletion(given.board()));
   }
 
   /**
@@ -223,6 +236,7 @@ public final class BoardRefusals {
   public static boolean saysDeleted(Answer given, String board) {
     return given instanceof Answer.Invalid invalid
         && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD
+        && !invalid.isAboutDeletedBoard()
         && !given.equals(writtenOff(board));
   }
 }

@@ -137,10 +137,7 @@ public final class DecisionTable {
     if (redoneMove.hasClosed(edit.id(), edit.atMillis())) {
       return RedoneMove.CLOSED;
     }
-    Answer own =
-        open.size() < TimestampQueue.MAX_OPEN
-            ? timestampQueue.prepare(EditPart.of(decide, position), null, null)
-            : BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
+    Answer own = voteOn(decide, position);
     Answer.Rejected objection = decide.objection();
     Answer.Rejected overtaken = redoneMove.objectionTo(edit.id());
     if (overtaken != null) {
@@ -163,10 +160,22 @@ public final class DecisionTable {
     if (objection.isWorthRetrying() && redoneMove.close(edit.id(), edit.atMillis())) {
       return RedoneMove.CLOSED;
     }
+    if (BoardRefusals.isAbortedByDeletion(objection) && !decide.votes().isEmpty()) {
+      objection = BoardRefusals.abortedByDeletionAfterHolds(objection.board());
+    }
     Answer outcome = outcomeOf(edit.id(), objection);
     dedupTable.remember(
         edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome, edit.fingerprint()));
     return outcome;
+  }
+
+  private Answer voteOn(BoardMessage.Decide decide, long position) {
+    if (BoardRefusals.isAbortedByDeletion(decide.objection())) {
+      return requireNonNull(decide.objection()); // A move that held nothing can be called invalid.
+    }
+    return open.size() < TimestampQueue.MAX_OPEN
+        ? timestampQueue.prepare(EditPart.of(decide, position), null, null)
+        : BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
   }
 
   private static Answer outcomeOf(EditId id, Answer.Rejected objection) {

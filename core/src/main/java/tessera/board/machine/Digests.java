@@ -2,6 +2,7 @@ package tessera.board.machine;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import tessera.api.BoardMarks;
 import tessera.api.EditId;
 import tessera.api.EraId;
 import tessera.api.Eras;
@@ -45,6 +46,11 @@ final class Digests {
       sum += of(era.starts().get(i).seq(), era.starts().get(i).random(), 0);
     }
     return sum;
+  }
+
+  /** It is 0 for a board without marks, as before format 13. */
+  static long of(BoardMarks marks) {
+    return marks.equals(BoardMarks.NONE) ? 0 : stream().putBytes(marks.toBytes()).getAsLong();
   }
 
   static long of(long first, long second, long third) {

@@ -63,6 +63,9 @@ public final class TimestampQueue {
   private long entriesDigest;
   private boolean isSealed;
 
+  /** It repeats the board's marks, which a snapshot and the digest cover. */
+  private boolean isDeleted;
+
   /** The listener is called as each entry is applied, before the next one is. */
   TimestampQueue(BoardContent content, Consumer<PreparedEdit> onTurn) {
     this.content = content;
@@ -110,6 +113,15 @@ public final class TimestampQueue {
 
   public boolean isSealed() {
     return isSealed;
+  }
+
+  /** A deleted board votes no, and finishes the parts that it holds. */
+  void setDeleted(boolean is) {
+    isDeleted = is;
+  }
+
+  boolean isDeleted() {
+    return isDeleted;
   }
 
   /** Oldest first. */
@@ -236,6 +248,11 @@ public final class TimestampQueue {
     }
     if (isSealed) {
       return BoardRefusals.aborted(content.name(), "board " + content.name() + " is being deleted");
+    }
+    if (isDeleted) {
+      // Unlike an edit of one board, a move must get a recorded outcome. Its votes are about to be
+      // released, and a copy that carries them could otherwise commit once the board is back.
+      return BoardRefusals.abortedByDeletion(content.name());
     }
     if (size() >= MAX_OPEN || openBytes + part.opsJson().length > MAX_OPEN_BYTES) {
       return BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");

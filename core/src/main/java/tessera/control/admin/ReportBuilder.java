@@ -176,6 +176,8 @@ final class ReportBuilder {
       state = "founding";
     } else if (board.isClosing()) {
       state = "deleting";
+    } else if (board.isNotedDeleted()) {
+      state = "deleted";
     } else {
       state = board.target().isEmpty() ? "ready" : "moving";
     }

@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
 import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -318,7 +320,9 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
         asking = true;
         router.submit(
             new Route(board.name(), board.group(), board.roster()),
-            new Request.Barrier(board.name()),
+            mirror.directory().format() >= Formats.BOARD_MARKS
+                ? new CatalogRequest.ReadMarks(board.name())
+                : new Request.Barrier(board.name()),
             Math.min(patienceNanos, deadlines.nanos() + BOARD_NANOS),
             reply -> onBoardAnswered(reply.answer()));
       } else {
@@ -328,7 +332,9 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
 
     private void onBoardAnswered(Answer given) {
       asking = false;
-      if (given instanceof Answer.Reached) {
+      if (given instanceof CatalogAnswer.Marks now && now.marks().isDeleted()) {
+        finish(Answer.Invalid.existsDeleted(request.board()));
+      } else if (given instanceof Answer.Reached || given instanceof CatalogAnswer.Marks) {
         finish(new Answer.Created(false));
       } else {
         step();
@@ -346,6 +352,8 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
         deadlines.after(RETRY_NANOS, this::step);
       } else if (board == null || board.isClosing() || !board.fits(settings)) {
         fail(RoutingRefusals.overloaded("the board was deleted or resized meanwhile"));
+      } else if (board.isNotedDeleted()) {
+        finish(Answer.Invalid.existsDeleted(board.name()));
       } else if (board.founding() == null) {
         finish(new Answer.Created(fresh));
       } else {

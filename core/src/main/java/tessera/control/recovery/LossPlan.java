@@ -54,7 +54,7 @@ final class LossPlan {
       " If one of those servers returns with a copy, the board is listed again. Until then, or until you delete it, its requests are refused.";
   private static final String DOUBT_STAYS =
       " Until then %s will stay in doubt about it, and refuse default reads, moves and backups. To"
-          + " end that, run `tessera board delete %s`: it then never returns, and a multi-board"
+          + " end that, run `tessera board purge %s`: it then never returns, and a multi-board"
           + " edit that was under way may be left half applied.";
   private static final String DOUBT_ENDS =
       " Those servers all answer without a copy, and the doubt of %s must end, so it never returns,"

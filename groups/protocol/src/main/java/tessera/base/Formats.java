@@ -160,6 +160,9 @@ public final class Formats {
   /** Some edits in a history carry the state before them, and a board serves its past states. */
   public static final int BASES = 13;
 
+  /** A board has labels, and a deletion that can be undone, which the directory notes. */
+  public static final int BOARD_MARKS = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

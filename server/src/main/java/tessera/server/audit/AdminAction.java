@@ -2,10 +2,12 @@ package tessera.server.audit;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
 import tessera.api.Report;
@@ -65,7 +67,7 @@ public record AdminAction(
   Minimum minimum() {
     return switch (action) {
       case "vouch", "accept-loss", "adopt", "remove" -> Minimum.ONE_DISK;
-      case "delete" ->
+      case "delete", "purge" ->
           KeptCopyName.matches(target) ? Minimum.ONE_DISK : Minimum.ONE_DISK_IF_ANY_IS_FULL;
       case BACKUP -> Minimum.ONE_DISK_IF_ANY_IS_FULL;
       default -> Minimum.TWO_SERVERS;
@@ -97,7 +99,13 @@ public record AdminAction(
       String details = "app=" + create.app() + " replicas=" + create.replicas() + pins;
       action = new AdminAction(subject, "create", create.board(), details);
     } else if (request instanceof Command.Delete delete) {
-      action = new AdminAction(subject, "delete", delete.board(), "");
+      action = new AdminAction(subject, "purge", delete.board(), "");
+    } else if (request instanceof CatalogRequest.SetDeleted order) {
+      action =
+          new AdminAction(subject, order.isDeleted() ? "delete" : "undelete", order.board(), "");
+    } else if (request instanceof CatalogRequest.Relabel change) {
+      String details = "set=" + new TreeMap<>(change.set()) + " removed=" + change.removed();
+      action = new AdminAction(subject, "label", change.board(), details);
     } else if (request instanceof Command.Resize resize) {
       action = new AdminAction(subject, "resize", resize.board(), "replicas=" + resize.replicas());
     } else if (request instanceof Request.Retention retention && retention.isChange()) {

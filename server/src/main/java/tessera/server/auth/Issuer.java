@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The claims that an identity provider's tokens must have, and how they grant rights. Rights come
  * from roles named {@code tessera:admin}, {@code tessera:metrics}, {@code tessera:backup}, {@code
- * tessera:read:GLOB}, {@code tessera:write:GLOB} and {@code tessera:create:GLOB}. A provider serves
- * other applications too, so a bare claim such as {@code admin} is ignored.
+ * tessera:read:GLOB}, {@code tessera:write:GLOB}, {@code tessera:create:GLOB} and {@code
+ * tessera:manage:GLOB}. A provider serves other applications too, so a bare claim such as {@code
+ * admin} is ignored.
  *
  * @param rolesClaim the claim that lists the roles; dots select nested objects
  */
@@ -25,6 +26,7 @@ public record Issuer(String name, String audience, String rolesClaim) {
   private static final String READ = "tessera:read:";
   private static final String WRITE = "tessera:write:";
   private static final String CREATE = "tessera:create:";
+  private static final String MANAGE = "tessera:manage:";
   private static final String METRICS = "tessera:metrics";
   private static final String BACKUP = "tessera:backup";
 
@@ -56,6 +58,7 @@ public record Issuer(String name, String audience, String rolesClaim) {
         globs(roles, READ),
         globs(roles, WRITE),
         globs(roles, CREATE),
+        globs(roles, MANAGE),
         roles.contains(METRICS),
         roles.contains(BACKUP),
         claims.getExpirationTime().toInstant().toEpochMilli());

@@ -10,6 +10,8 @@ import tessera.api.RecoveredName;
  * @param read globs of the boards that it may read, in which {@code *} matches anything
  * @param write globs of the boards that it may edit and read
  * @param create globs of the boards that it may make, which gives no right to their contents
+ * @param manage globs of the boards that it may delete and bring back, which gives no such right
+ *     either
  * @param metrics whether it may read the servers' metrics
  * @param backup whether it may take backups, which hold the contents of every board
  */
@@ -20,6 +22,7 @@ public record Rights(
     List<String> read,
     List<String> write,
     List<String> create,
+    List<String> manage,
     boolean metrics,
     boolean backup,
     long expiresAtMillis) {
@@ -29,7 +32,7 @@ public record Rights(
   /** In a glob, only a star matches a star. */
   private static final String ANY_ENDING = "*";
 
-  /** Creates the rights of a token that states no name. */
+  /** Creates the rights of a token that states no name, and manages no board. */
   public Rights(
       String subject,
       boolean admin,
@@ -39,7 +42,7 @@ public record Rights(
       boolean metrics,
       boolean backup,
       long expiresAtMillis) {
-    this(subject, "", admin, read, write, create, metrics, backup, expiresAtMillis);
+    this(subject, "", admin, read, write, create, List.of(), metrics, backup, expiresAtMillis);
   }
 
   /** Creates the rights of an admin, or of a user who only reads and edits boards. */
@@ -51,6 +54,10 @@ public record Rights(
   /** Making a board with a {@link RecoveredName} takes the right to both names. */
   public boolean mayCreate(String board) {
     return admin || (Globs.anyMatches(create, board) && covers(create, board));
+  }
+
+  public boolean mayManage(String board) {
+    return admin || covers(manage, board);
   }
 
   public boolean mayReadMetrics() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Issues and verifies the cluster's own JWTs (HS256), with the claims {@code sub, exp, admin, read,
- * write, create, metrics, backup}, and verifies those of the operator's identity provider.
+ * write, create, manage, metrics, backup}, and verifies those of the operator's identity provider.
  */
 public final class Tokens {
   private static final String PURPOSE = "tessera token v1";
@@ -152,6 +152,7 @@ public final class Tokens {
                 .claim("read", rights.read())
                 .claim("write", rights.write())
                 .claim("create", rights.create())
+                .claim("manage", rights.manage())
                 .claim("metrics", rights.metrics())
                 .claim("backup", rights.backup())
                 .build());
@@ -202,10 +203,12 @@ public final class Tokens {
       JWTClaimsSet claims = claimsOf(jwt);
       return new Rights(
           claims.getSubject(),
+          "",
           isTrue(claims, "admin"),
           globs(claims, "read"),
           globs(claims, "write"),
           globs(claims, "create"),
+          globs(claims, "manage"),
           isTrue(claims, "metrics"),
           isTrue(claims, "backup"),
           claims.getExpirationTime().toInstant().toEpochMilli());

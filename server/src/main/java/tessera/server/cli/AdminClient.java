@@ -7,6 +7,9 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,8 +103,14 @@ public final class AdminClient {
   }
 
   private Response attempt(String method, String path, String body, Duration timeout)
-      throws IOException {
-    String query = timeout.isZero() ? "" : "?timeoutMs=" + timeout.toMillis();
+      throws IOException, InterruptedException {
+    String query =
+        timeout.isZero()
+            ? ""
+            : (path.contains("?") ? "&" : "?") + "timeoutMs=" + timeout.toMillis();
+    if (method.equals("PATCH")) {
+      return patch(ApiUrls.of(url, path + query), body);
+    }
     var http =
         (HttpURLConnection) ApiUrls.of(url, path + query).toURL().openConnection(Proxy.NO_PROXY);
     http.setRequestMethod(method);
@@ -121,7 +130,27 @@ public final class AdminClient {
           "%s redirects to %s; give the address that --url should have"
               .formatted(url, http.getHeaderField("Location")));
     }
-    try (InputStream in = status < 400 ? http.getInputStream() : http.getErrorStream()) {
+    return responseOf(status, status < 400 ? http.getInputStream() : http.getErrorStream());
+  }
+
+  /** The JDK's older client, which starts much sooner, lacks this method. */
+  private Response patch(URI target, String body) throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(target)
+            .method("PATCH", HttpRequest.BodyPublishers.ofString(body))
+            .header("Authorization", "Bearer " + token)
+            .timeout(Duration.ofMillis(ATTEMPT_MILLIS));
+    HttpResponse<InputStream> response =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build()
+            .send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    return responseOf(response.statusCode(), response.body());
+  }
+
+  private Response responseOf(int status, @Nullable InputStream body) throws IOException {
+    try (InputStream in = body) {
       return new Response(
           status, JsonMapper.shared().readTree(in == null ? InputStream.nullInputStream() : in));
     } catch (JacksonException e) {

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "board", description = "Makes, shows, resizes, deletes and rescues boards.")
-public final class BoardCommands {
+public final class BoardCommands extends CatalogCommands {
   private static final String CONFIRM = "Does it. Without this, it only says what it would do.";
   private static final String ONLY = "Only this board, or .directory; otherwise all that wait.";
   private static final int MAX_BOARDS_NAMED = 20;
@@ -170,25 +170,6 @@ public final class BoardCommands {
   }
 
   @Command(
-      description =
-          "Deletes a board and its history, or a kept copy. `tessera salvage` can export it for 7 days.")
-  void delete(
-      @Parameters(paramLabel = "BOARD") String board,
-      @Option(names = "--yes", description = "Does not ask, even on a terminal.") boolean yes,
-      @Mixin RemoteOptions remote)
-      throws InterruptedException {
-    String path = pathOf(board);
-    if (!yes) {
-      Confirmation.onTerminal(
-          "This deletes %s and its history from the cluster at %s, and its name can never be used again."
-              .formatted(board, remote.url()),
-          board);
-    }
-    remote.recordRescue("delete", board, "");
-    remote.say(remote.send("DELETE", path, RemoteOptions.object()), board + " is deleted.");
-  }
-
-  @Command(
       description = {
         "Gives your word that a restarted server's disk is not an old copy.",
         "For a board that has a majority of its disks, but waits for one more to prove them."
@@ -308,9 +289,5 @@ public final class BoardCommands {
           "This is only one side's view: the board may be working on the silent servers.");
     }
     HalfMoveTable.print(board);
-  }
-
-  private static String pathOf(String board) {
-    return "/v1/boards/" + RemoteOptions.name(board);
   }
 }

@@ -40,7 +40,7 @@ final class CopyReport {
     table.print();
     System.out.println(
         "These read-only copies may have confirmed edits that their boards lack. Read each like a"
-            + " board, redo what is missing, and then run `tessera board delete` on it.");
+            + " board, redo what is missing, and then run `tessera board purge` on it.");
   }
 
   /** No new disk waits for these, so only this says that they are short of servers. */

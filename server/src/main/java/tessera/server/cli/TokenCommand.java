@@ -36,6 +36,9 @@ final class TokenCommand implements Runnable {
   @Option(names = "--create", paramLabel = "GLOB", description = "Boards to make, and no more.")
   List<String> create = new ArrayList<>();
 
+  @Option(names = "--manage", paramLabel = "GLOB", description = "Boards to delete and bring back.")
+  List<String> manage = new ArrayList<>();
+
   @Option(names = "--metrics", description = "May read /metrics.")
   boolean metrics;
 
@@ -54,7 +57,9 @@ final class TokenCommand implements Runnable {
       throw new StartupException("--ttl is in seconds, from 1 to a hundred years");
     }
     long expiresAtMillis = System.currentTimeMillis() + ttlSeconds * 1000;
-    var rights = new Rights(subject, admin, read, write, create, metrics, backup, expiresAtMillis);
+    var rights =
+        new Rights(
+            subject, "", admin, read, write, create, manage, metrics, backup, expiresAtMillis);
     System.out.println(new Tokens(secretFile.read()).issue(rights));
   }
 

@@ -147,7 +147,7 @@ final class TroubleReport {
     for (JsonNode decider : trouble.path("writtenOff")) {
       out.printf(
           "Board %1$s waits for %2$s, whose loss was accepted. If none of its servers will return,"
-              + " run `tessera board delete %2$s`.%n",
+              + " run `tessera board purge %2$s`.%n",
           board, decider.asString());
     }
   }

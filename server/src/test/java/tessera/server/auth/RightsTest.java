@@ -10,8 +10,7 @@ final class RightsTest {
   @ParameterizedTest
   @CsvSource({"north, false", "recovered-*, false", "*north, true"})
   void makingABoardWithARecoveredNameTakesTheRightToBothNames(String glob, boolean may) {
-    var rights =
-        new Rights("ines", "ines", false, List.of(), List.of(), List.of(glob), false, false, 0);
+    var rights = new Rights("ines", false, List.of(), List.of(), List.of(glob), false, false, 0);
 
     assertThat(rights.mayCreate("recovered-1.north")).isEqualTo(may);
   }

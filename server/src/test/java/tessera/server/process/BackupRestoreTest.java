@@ -82,7 +82,7 @@ class BackupRestoreTest {
       Http http = cluster.server("s1").http;
       assertThat(http.insist("PUT", "/v1/boards/b0", SETTINGS).code()).isIn(200, 201);
       succeed(run(cluster, "backup", file));
-      succeed(run(cluster, "board", "delete", "b0", "--yes"));
+      succeed(run(cluster, "board", "purge", "b0", "--yes"));
 
       LaunchedProcess restore = run(cluster, "restore", file, "--servers=3");
 

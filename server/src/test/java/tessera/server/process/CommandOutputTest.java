@@ -44,7 +44,7 @@ final class CommandOutputTest {
       cluster.found();
       ProcessCluster.Server s1 = cluster.server("s1");
       createAndAwait(s1, "north");
-      s1.http.insist("DELETE", "/v1/boards/north", "");
+      s1.http.insist("DELETE", "/v1/boards/north?purge=true", "");
       Await.until(
           "the replica is set aside", () -> s1.http.metric("tessera_replicas_set_aside_total") > 0);
       // This board is logged after the erasure, which is therefore on the disk too.
@@ -67,7 +67,7 @@ final class CommandOutputTest {
       String op = "{'op': 'add', 'path': '/-', 'value': 'doomed'}";
       s1.http.insist(
           "POST", "/v1/edits", "{'client': 'late', 'n': 1, 'boards': {'north': [" + op + "]}}");
-      s1.http.insist("DELETE", "/v1/boards/north", "");
+      s1.http.insist("DELETE", "/v1/boards/north?purge=true", "");
       Await.until(
           "the replica is set aside", () -> s1.http.metric("tessera_replicas_set_aside_total") > 0);
       createAndAwait(s1, "south");

@@ -44,18 +44,23 @@ class FleetCommandsTest {
         assertThat(edit("north", 2)).isEqualTo(2);
         Await.until("the watch shows the edit", () -> watch.out().contains("B2"));
         assertThat(sendMove().code()).isEqualTo(200);
+        assertThat(run("board label north port=rtm")).contains("{\"port\":\"rtm\"}");
         assertThat(run("board delete north")).isEqualTo("north is deleted.\n");
         assertThat(watch.exitCode()).isZero();
       }
+      assertThat(fail("board label north port=ams")).contains("is deleted");
+      assertThat(run("board undelete north")).isEqualTo("north is back.\n");
+      assertThat(run("board label north --remove port")).contains("no labels");
+      assertThat(run("board purge north")).isEqualTo("north is purged.\n");
       assertThat(fail("board show north")).contains("there is no board north");
 
       assertThat(fail("board create north")).contains("was deleted");
       assertThat(sendMove().code()).as("a resend").isEqualTo(200);
       assertThat(onTerminal("board delete south", "y")).contains("Type south", "nothing was done");
       backUpWithTheLeastRight();
-      assertThat(onTerminal("board delete south", "south")).contains("south is deleted.");
+      assertThat(onTerminal("board purge south", "south")).contains("south is purged.");
       run("board create west");
-      assertThat(onTerminal("board delete west --yes", "")).contains("west is deleted.");
+      assertThat(onTerminal("board purge west --yes", "")).contains("west is purged.");
       run("board create east");
       assertThat(edit("east", 3)).isOne();
       replaceTheDiskOfTheServerThatTookTheCommands();
@@ -141,7 +146,7 @@ class FleetCommandsTest {
         .contains("No answer from s2,s3");
     assertThat(Http.json(run("audit --target south --json")).path("actions"))
         .extracting(action -> action.path("action").asString())
-        .containsExactly("create", "delete");
+        .containsExactly("create", "purge");
   }
 
   private void backUpWithTheLeastRight() throws Exception {

@@ -86,7 +86,7 @@ final class OneServerTest {
 
   private void deleteAndSalvage(ProcessCluster.Server server) throws Exception {
     for (String board : BOARDS) {
-      server.http.insist("DELETE", "/v1/boards/" + board, "");
+      server.http.insist("DELETE", "/v1/boards/" + board + "?purge=true", "");
     }
     Await.until("all are set aside", () -> server.http.metric("tessera_set_aside_copies") == 3);
     Await.until("that is on disk", () -> server.http.metric("tessera_log_backlog_bytes") == 0);

@@ -77,7 +77,12 @@ class OpenApiTest {
     expect(404, "POST", "/v1/servers/s4/drain", "");
     expect(200, "POST", "/v1/boards/doc/resize", "{'replicas': 3}");
     expect(2, "PUT", "/v1/boards/brief?timeoutMs=60000", BOARD);
-    assertThat(call(admin, "DELETE", "/v1/boards/brief?timeoutMs=60000", "")).isEqualTo(200);
+    expect(200, "PATCH", "/v1/boards/brief/labels", "{'port': 'rtm', 'old': null}");
+    expect(200, "DELETE", "/v1/boards/brief", "");
+    expect(404, "GET", "/v1/boards/brief", "");
+    expect(200, "POST", "/v1/boards/brief/undelete", "");
+    assertThat(call(admin, "DELETE", "/v1/boards/brief?purge=true&timeoutMs=60000", ""))
+        .isEqualTo(200);
     spare.start();
     spare.awaitReady();
     for (String verb : List.of("drain", "undrain", "remove")) {

@@ -135,6 +135,16 @@ final class ProcessCluster implements AutoCloseable {
     return LaunchedProcess.in(dir, "init", url, "--secret-file=" + secret);
   }
 
+  /** Runs an operator's command through the first server, and returns what it has printed. */
+  String command(String... words) throws Exception {
+    List<String> args = new ArrayList<>(List.of(words));
+    args.addAll(
+        List.of("--url=http://127.0.0.1:" + servers.get(0).port, "--secret-file=" + secret));
+    LaunchedProcess launch = LaunchedProcess.in(dir, args.toArray(String[]::new));
+    assertThat(launch.exitCode()).as("%s%s", launch.out(), launch.err()).isZero();
+    return launch.out();
+  }
+
   String token(String... flags) throws Exception {
     List<String> args = new ArrayList<>(List.of("token", "--secret-file=" + secret));
     args.addAll(List.of(flags));

@@ -301,6 +301,21 @@ public record RequestValidator(Rights rights) {
     return board;
   }
 
+  public String writable(@Nullable String id) {
+    String board = boardId(id);
+    if (!rights.mayWrite(board)) {
+      throw forbidden("change " + board, "--write");
+    }
+    return board;
+  }
+
+  public String manageable(@Nullable String id) {
+    if (!rights.mayManage(String.valueOf(id))) {
+      throw forbidden("delete that board or bring it back", "--manage or --admin");
+    }
+    return boardId(id);
+  }
+
   public void requireCreateRight(@Nullable String board) {
     if (!rights.mayCreate(String.valueOf(board))) {
       throw forbidden("make that board", "--create or --admin");

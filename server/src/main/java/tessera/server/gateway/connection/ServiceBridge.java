@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.PastRequest;
 import tessera.api.Reply;
@@ -143,6 +144,7 @@ public final class ServiceBridge {
         || request instanceof PastRequest
         || (request instanceof Request.Retention retention && !retention.isChange())
         || request instanceof Command.Status
+        || (request instanceof CatalogRequest catalog && catalog.onlyReads())
         || request instanceof Command.ListBoards
         || request instanceof Command.Describe;
   }

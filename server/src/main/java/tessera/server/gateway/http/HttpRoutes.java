@@ -3,6 +3,7 @@ package tessera.server.gateway.http;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.PATCH;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
@@ -123,10 +124,9 @@ public final class HttpRoutes {
           new Route(GET, "/v1/openapi.json", Exchange::describe),
           command(GET, "/v1/status", it -> new Command.Status()),
           command(GET, "/v1/boards", it -> new Command.ListBoards()),
-          command(
-              DELETE,
-              "/v1/boards/([^/]*)",
-              it -> new Command.Delete(RequestValidator.boardId(it.board))),
+          new Route(DELETE, "/v1/boards/([^/]*)", RequestKind.DELETE, CatalogRoutes::delete),
+          new Route(POST, "/v1/boards/([^/]*)/undelete", CatalogRoutes::undelete),
+          new Route(PATCH, "/v1/boards/([^/]*)/labels", RequestKind.LABEL, CatalogRoutes::label),
           command(
               GET,
               "/v1/boards/([^/]*)/replicas",
@@ -556,23 +556,30 @@ public final class HttpRoutes {
     }
 
     void cluster() {
+      record Cluster(long id, int format, List<Service.ServerInfo> servers) {}
       bearer();
       message();
       charged(
           charge ->
-              bridge.<Map.Entry<Long, List<Service.ServerInfo>>>inquire(
+              bridge.<Cluster>inquire(
                   (service, found, failed) ->
                       service.servers(
-                          servers -> found.accept(Map.entry(service.cluster(), servers)), failed),
-                  cluster -> ResponseJson.bytesOfServers(cluster.getValue()),
+                          servers ->
+                              found.accept(
+                                  new Cluster(service.cluster(), service.format(), servers)),
+                          failed),
+                  cluster -> ResponseJson.bytesOfServers(cluster.servers()),
                   charge,
                   cluster ->
                       respond(
                           HttpResponses.ok(
                               json -> {
-                                json.field("id", Long.toHexString(cluster.getKey()));
+                                json.field("id", Long.toHexString(cluster.id()));
                                 ResponseJson.cluster(
-                                    json, cluster.getValue(), securityConfig::urlOf);
+                                    json,
+                                    cluster.format(),
+                                    cluster.servers(),
+                                    securityConfig::urlOf);
                               })),
                   this::refuse));
     }
@@ -754,7 +761,15 @@ public final class HttpRoutes {
       return bearer;
     }
 
-    private RequestValidator bearer() {
+    @Nullable String board() {
+      return board;
+    }
+
+    byte[] body() {
+      return call.body();
+    }
+
+    RequestValidator bearer() {
       String header = call.head().headers().get(HttpHeaderNames.AUTHORIZATION, "");
       if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
         throw RequestDeniedException.unauthorized(
@@ -769,11 +784,10 @@ public final class HttpRoutes {
     /**
      * Checks and reads the body and the URL. A route calls it before any callback, as it throws.
      */
-    private ClientRequest message() {
+    ClientRequest message() {
       if (parsed == null) {
         kind.requireKnownParameters(query.keySet());
-        boolean hasJson =
-            kind.needsBody() || (kind != RequestKind.ARCHIVAL && call.body().length > 0);
+        boolean hasJson = !kind.hasOwnBody() && (kind.needsBody() || call.body().length > 0);
         parsed = hasJson ? RequestJsonReader.readBody(call.body()) : new ClientRequest();
         kind.requireKnownFields(parsed);
         if (board != null) {
@@ -806,7 +820,7 @@ public final class HttpRoutes {
       }
     }
 
-    private long count(String name) {
+    long count(String name) {
       List<String> values = query.get(name);
       if (values == null) {
         return ClientRequest.ABSENT;
@@ -818,7 +832,7 @@ public final class HttpRoutes {
       return Long.parseLong(values.get(0));
     }
 
-    private @Nullable String text(String name) {
+    @Nullable String text(String name) {
       List<String> values = query.get(name);
       if (values != null && values.size() > 1) {
         throw RequestDeniedException.malformed("\"" + name + "\" is given twice");
@@ -826,7 +840,7 @@ public final class HttpRoutes {
       return values == null ? null : values.get(0);
     }
 
-    private boolean flag(String name) {
+    boolean flag(String name) {
       List<String> values = query.getOrDefault(name, List.of("false"));
       if (values.size() > 1 || !List.of("true", "false").contains(values.get(0))) {
         throw RequestDeniedException.malformed("\"" + name + "\" must be true or false");
@@ -847,6 +861,10 @@ public final class HttpRoutes {
       Consumer<Reply> show = reply -> respond(HttpResponses.of(reply));
       Consumer<Reply> answer = addsSha256 ? bridge.addingSha256(timeoutMillis, show) : show;
       charged(charge -> bridge.submit(request, timeoutMillis, charge, answer));
+    }
+
+    void administer(RequestValidator bearer, Request request) {
+      administer(bearer, request, message(), HttpResponses::of);
     }
 
     private void administer(

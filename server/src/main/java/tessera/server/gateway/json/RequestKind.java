@@ -21,6 +21,8 @@ public enum RequestKind {
   CREATE("app replicas affinity servers init retainDays", ""),
   RETAIN("retainDays requireAt", ""),
   RESIZE("replicas", ""),
+  DELETE("", "purge"),
+  LABEL("", ""),
   CHECK_STOP("servers", ""),
   VOUCH("servers board confirm", ""),
   ACCEPT_LOSS("servers board unsafeVersions onlyIfSure confirm", ""),
@@ -109,6 +111,11 @@ public enum RequestKind {
   /** Returns whether a request of this kind makes no sense without a JSON body. */
   public boolean needsBody() {
     return fields.size() > 1;
+  }
+
+  /** Returns whether its route reads the body by itself, since that is no {@link ClientRequest}. */
+  public boolean hasOwnBody() {
+    return this == ARCHIVAL || this == LABEL;
   }
 
   public void requireKnownFields(ClientRequest message) {

@@ -8,6 +8,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import tessera.api.Answer;
+import tessera.api.BoardFacts;
+import tessera.api.CatalogAnswer;
 import tessera.api.Event;
 import tessera.api.FleetJson;
 import tessera.api.Reply;
@@ -96,6 +98,9 @@ public final class ResponseJson {
       if (invalid.isBeforeLoss()) {
         json.field("beforeLoss", true);
       }
+      if (invalid.isAboutDeletedBoard()) {
+        json.field("deleted", true);
+      }
       String era = invalid.presentEra();
       if (era != null) {
         json.field("era", era);
@@ -118,11 +123,11 @@ public final class ResponseJson {
 
   private static void success(JsonWriter json, Answer answer) {
     if (answer instanceof Answer.Found found) {
-      board(json, found.snapshot());
+      read(json, found.snapshot());
     } else if (answer instanceof Answer.Cut cut) {
       json.name("boards").beginObject();
       for (Event.Snapshot snapshot : cut.boards()) {
-        board(json.name(snapshot.board()).beginObject(), snapshot);
+        read(json.name(snapshot.board()).beginObject(), snapshot);
         json.endObject();
       }
       json.endObject();
@@ -145,6 +150,8 @@ public final class ResponseJson {
       json.rawField("state", past.stateJson());
     } else if (answer instanceof Answer.Created created) {
       json.name("created").literal(Boolean.toString(created.fresh()));
+    } else if (answer instanceof CatalogAnswer catalog) {
+      CatalogJson.write(json, catalog);
     } else if (answer instanceof Report report) {
       json.fieldsOf(FleetJson.forClient(report));
     }
@@ -199,6 +206,14 @@ public final class ResponseJson {
     json.endArray();
   }
 
+  private static void read(JsonWriter json, Event.Snapshot snapshot) {
+    board(json, snapshot);
+    BoardFacts facts = snapshot.facts();
+    if (facts != null) {
+      CatalogJson.labels(json.field("app", facts.app()), facts.labels());
+    }
+  }
+
   private static void board(JsonWriter json, Event.Snapshot snapshot) {
     json.field("board", snapshot.board()).field("seq", snapshot.seq());
     json.field("hash", snapshot.hash()).field("view", snapshot.view());
@@ -211,8 +226,13 @@ public final class ResponseJson {
 
   /** Writes the servers, and the features that a client cannot take for granted. */
   public static void cluster(
-      JsonWriter json, List<Service.ServerInfo> servers, Function<Address, String> urls) {
-    json.name("features").beginArray().string("follows").string("unknown_field").endArray();
+      JsonWriter json,
+      int format,
+      List<Service.ServerInfo> servers,
+      Function<Address, String> urls) {
+    json.name("features").beginArray();
+    Features.activeIn(format).forEach(json::string);
+    json.endArray();
     json.name("servers").beginArray();
     for (Service.ServerInfo server : servers) {
       json.beginObject().field("name", server.id().name());

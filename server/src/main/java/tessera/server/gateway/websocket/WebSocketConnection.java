@@ -290,11 +290,14 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
    * advertises.
    */
   private void listServers(String ref, RequestCharge charge) {
-    record Listing(long cluster, ServerId server, List<Service.ServerInfo> servers) {}
+    record Listing(long cluster, int format, ServerId server, List<Service.ServerInfo> servers) {}
     bridge.<Listing>inquire(
         (service, found, failed) ->
             service.servers(
-                all -> found.accept(new Listing(service.cluster(), service.name(), all)), failed),
+                all ->
+                    found.accept(
+                        new Listing(service.cluster(), service.format(), service.name(), all)),
+                failed),
         found -> ResponseJson.bytesOfServers(found.servers()),
         charge,
         found ->
@@ -303,7 +306,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
                 json -> {
                   json.field("id", Long.toHexString(found.cluster()));
                   json.field("server", found.server().name());
-                  ResponseJson.cluster(json, found.servers(), securityConfig::urlOf);
+                  ResponseJson.cluster(
+                      json, found.format(), found.servers(), securityConfig::urlOf);
                 }),
         refusal -> sender.answer(ref, refusal));
   }

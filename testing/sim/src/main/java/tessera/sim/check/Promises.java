@@ -23,6 +23,7 @@ public final class Promises {
         new InstalledRosters(reference),
         new FoundedOnce(),
         new DeletedForGood(reference),
+        new TrueDeletions(reference),
         reference,
         new ConfirmedEditsAreDurable(),
         new CatchUpFirst(),

@@ -76,7 +76,12 @@ final class AcceptLoss {
             recorder.now() + SideCluster.TIMEOUT,
             () ->
                 side.client.ask(
-                    Action.COMMAND, "", "s1", "DELETE", "/v1/boards/isolated", Json.object()),
+                    Action.COMMAND,
+                    "",
+                    "s1",
+                    "DELETE",
+                    "/v1/boards/isolated?purge=true",
+                    Json.object()),
             answer -> answer.is("ok") || answer.http() == 404);
         for (String server : List.of("s4", "s5", "s6")) {
           salvage(side, server, "isolated");

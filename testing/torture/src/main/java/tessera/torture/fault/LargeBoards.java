@@ -72,7 +72,7 @@ final class LargeBoards {
   }
 
   private CompletableFuture<Exchange> delete(String board) {
-    return side.client.request("s1", "DELETE", "/v1/boards/" + board, "");
+    return side.client.request("s1", "DELETE", "/v1/boards/" + board + "?purge=true", "");
   }
 
   void deleteAll() throws InterruptedException {

@@ -44,7 +44,7 @@ final class Operator {
   }
 
   void delete(String board) throws IOException, InterruptedException {
-    sendWithRetries(Command.DELETE, board, 0, "DELETE", "/v1/boards/" + board);
+    sendWithRetries(Command.DELETE, board, 0, "DELETE", "/v1/boards/" + board + "?purge=true");
     health.sizes.remove(board);
   }
 

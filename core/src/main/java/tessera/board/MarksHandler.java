@@ -1,0 +1,98 @@
+package tessera.board;
+
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.BoardFacts;
+import tessera.api.BoardMarks;
+import tessera.api.CatalogAnswer;
+import tessera.base.Formats;
+import tessera.board.history.BoardWatchers;
+import tessera.board.machine.BoardMessage;
+import tessera.board.multiboard.CommitParticipant;
+import tessera.guard.GuardedApp;
+
+/**
+ * Serves the requests about one replica's {@link BoardMarks}, and ends the watches of a deleted
+ * board. A replica says that its board is deleted only after a read barrier, since it may have yet
+ * to learn that the board is back.
+ */
+final class MarksHandler {
+  private final Board board;
+  private final CommitParticipant participant;
+  private final BoardWatchers watchers;
+  private final BoardResources resources;
+  private boolean isEndingWatches;
+
+  MarksHandler(
+      Board board,
+      CommitParticipant participant,
+      BoardWatchers watchers,
+      BoardResources resources) {
+    this.board = board;
+    this.participant = participant;
+    this.watchers = watchers;
+    this.resources = resources;
+  }
+
+  void read(Consumer<Answer> answer) {
+    participant.answerAfterBarrier(
+        () ->
+            board.isSealed()
+                ? board.refusal()
+                : new CatalogAnswer.Marks(board.name(), board.marks(), hasHolds()),
+        answer);
+  }
+
+  void set(BoardMarks next, Consumer<Answer> answer) {
+    participant.multicast(new BoardMessage.SetMarks(next), answer);
+  }
+
+  /** Turns a shown state into the answer to a client's read. */
+  Answer withFacts(Answer shown) {
+    return shown instanceof Answer.Found found && resources.format().number() >= Formats.BOARD_MARKS
+        ? new Answer.Found(
+            found
+                .snapshot()
+                .with(
+                    new BoardFacts(GuardedApp.withoutVersion(board.app()), board.marks().labels())))
+        : shown;
+  }
+
+  /** Says whether the board is surely deleted, and never does so within this call. */
+  void confirmDeletion(Consumer<Boolean> isDeleted) {
+    Runnable check =
+        () -> {
+          if (board.canTakeEdits()) {
+            read(
+                given ->
+                    isDeleted.accept(
+                        given instanceof CatalogAnswer.Marks now && now.marks().isDeleted()));
+          } else {
+            isDeleted.accept(false);
+          }
+        };
+    resources.clock().timer(check).setAfter(0);
+  }
+
+  /** Ends the watches if the board is deleted, once they have had the last edit that it holds. */
+  void reconsiderWatches() {
+    if (!isEndingWatches && watchers.size() > 0 && isAtRest() && board.isWorking()) {
+      isEndingWatches = true;
+      confirmDeletion(
+          isDeleted -> {
+            isEndingWatches = false;
+            if (isDeleted && isAtRest()) {
+              watchers.endAsDeleted();
+            }
+          });
+    }
+  }
+
+  private boolean isAtRest() {
+    return board.isDeleted() && !hasHolds();
+  }
+
+  private boolean hasHolds() {
+    return board.machine().timestampQueue().hasWaiting();
+  }
+}
