@@ -236,7 +236,8 @@ export class Link {
 
   #onHello(token: string, answer: Answer): void {
     if (answer.status !== "ok") {
-      this.close(answer.reason, answer.message);
+      // A revoked token is replaced like any other that is turned down.
+      this.close(answer.reason === "revoked" ? "unauthorized" : answer.reason, answer.message);
     } else if (!this.#greeted) {
       this.#greeted = true;
       this.knowsFollows = "follows" in answer && answer.follows === true;

@@ -119,7 +119,8 @@ abstract class RetryingRequest implements ServerLink.Call {
     if (answer.status.equals("refused") || answer.status.equals("unknown")) {
       reroute(link, answer);
       onSetback(answer);
-    } else if (answer.reason.equals("unauthorized") && awaitsSecondOpinion()) {
+    } else if ((answer.reason.equals("unauthorized") || answer.reason.equals("revoked"))
+        && awaitsSecondOpinion()) {
       pool.routes.moveOn(board, link.server(), pool.environment.nanos());
       pool.unpin(link.server());
       onRetrying(answer);

@@ -178,7 +178,9 @@ public sealed interface Answer
       /** A different edit has this {@code client} and {@code n}. */
       REUSED,
       /** Only a gateway gives this, so it never passes between servers. */
-      UNKNOWN_FIELD
+      UNKNOWN_FIELD,
+      /** The policy file revokes the token. Only a gateway gives this. */
+      REVOKED
     }
 
     private static final String JUMPED = "seq jumped from ";

@@ -24,6 +24,7 @@ import tessera.server.cli.BoardCommands;
 import tessera.server.cli.InitCommand;
 import tessera.server.cli.Logging;
 import tessera.server.cli.OptionDefaults;
+import tessera.server.cli.PolicyCommand;
 import tessera.server.cli.ReleaseInfo;
 import tessera.server.cli.RestoreCommand;
 import tessera.server.cli.SalvageCommand;
@@ -127,6 +128,7 @@ public final class Main {
         .addSubcommand(new InitCommand())
         .addSubcommand(new TokenCommand())
         .addSubcommand(new SecretsCommand())
+        .addSubcommand(new PolicyCommand())
         .addSubcommand(new StatusCommand())
         .addSubcommand(new SlowCommand())
         .addSubcommand(new BoardCommands())

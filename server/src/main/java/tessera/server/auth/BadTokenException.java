@@ -2,26 +2,35 @@ package tessera.server.auth;
 
 /** Thrown when a token cannot be verified. The message says why, and never quotes the token. */
 public final class BadTokenException extends Exception {
-  private final boolean mayPass;
-
-  BadTokenException(String message) {
-    this(message, false);
+  /** What is wrong with the token. */
+  public enum Kind {
+    INVALID,
+    REVOKED,
+    /** The token may be valid, but this server cannot verify it yet. */
+    UNVERIFIED
   }
 
-  private BadTokenException(String message, boolean mayPass) {
+  private final Kind kind;
+
+  BadTokenException(String message) {
+    this(message, Kind.INVALID);
+  }
+
+  BadTokenException(String message, Kind kind) {
     super(message, null, false, false);
-    this.mayPass = mayPass;
+    this.kind = kind;
   }
 
   static BadTokenException forNow(String message) {
-    return new BadTokenException(message, true);
+    return new BadTokenException(message, Kind.UNVERIFIED);
   }
 
-  /**
-   * Returns whether the failure is transient: the token may be valid, but this server cannot verify
-   * it yet.
-   */
+  public Kind kind() {
+    return kind;
+  }
+
+  /** Returns whether the failure is transient. */
   public boolean mayPass() {
-    return mayPass;
+    return kind == Kind.UNVERIFIED;
   }
 }

@@ -21,11 +21,16 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Issues and verifies the cluster's own JWTs (HS256), with the claims {@code sub, exp, admin, read,
- * write, create, manage, metrics, backup}, and verifies those of the operator's identity provider.
+ * Issues and verifies the cluster's own JWTs (HS256), with the claims {@code sub, iat, exp, admin,
+ * read, write, create, manage, metrics, backup}, and verifies those of the operator's identity
+ * provider.
  */
 public final class Tokens {
   private static final String PURPOSE = "tessera token v1";
+
+  /** {@code iat} counts in seconds, which would revoke a token that is made just afterwards too. */
+  private static final String ISSUED_MILLIS = "iatMs";
+
   private static final int MAX_TOKEN_CHARS = 32 << 10;
 
   /** Nimbus skips other characters, so a token could be padded without breaking its signature. */
@@ -57,6 +62,7 @@ public final class Tokens {
   private final @Nullable Provider provider;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Secrets secrets;
+  private volatile Revocations revocations = Revocations.NONE;
   private volatile Cache cache = new Cache();
   private volatile boolean isServerRemoved;
   private volatile @Nullable Reading fleetTime;
@@ -90,6 +96,13 @@ public final class Tokens {
   public void use(Secrets next) {
     secrets = next;
     onKeysChanged();
+  }
+
+  public void use(Revocations next) {
+    if (!next.equals(revocations)) {
+      revocations = next;
+      onKeysChanged();
+    }
   }
 
   /**
@@ -142,11 +155,14 @@ public final class Tokens {
   public String issue(Rights rights) {
     // A JWT counts in seconds. Rounding up lets a token last at least as long as was asked.
     var expiry = Instant.ofEpochSecond((rights.expiresAtMillis() + 999) / 1000);
+    Instant now = Instant.now();
     var token =
         new SignedJWT(
             new JWSHeader.Builder(JWSAlgorithm.HS256).type(JOSEObjectType.JWT).build(),
             new JWTClaimsSet.Builder()
                 .subject(rights.subject())
+                .issueTime(Date.from(now))
+                .claim(ISSUED_MILLIS, now.toEpochMilli())
                 .expirationTime(Date.from(expiry))
                 .claim("admin", rights.admin())
                 .claim("read", rights.read())
@@ -197,10 +213,14 @@ public final class Tokens {
       SignedJWT jwt = SignedJWT.parse(token);
       if (provider != null && PublicKeys.couldVerify(jwt.getHeader().getAlgorithm())) {
         provider.keys().verify(jwt);
-        return provider.issuer().rightsOf(claimsOf(jwt), nowMillis);
+        JWTClaimsSet claims = claimsOf(jwt);
+        Rights rights = provider.issuer().rightsOf(claims, nowMillis);
+        requireNotRevoked(claims, null);
+        return rights;
       }
       verifyOwn(jwt);
       JWTClaimsSet claims = claimsOf(jwt);
+      requireNotRevoked(claims, claims.getLongClaim(ISSUED_MILLIS));
       return new Rights(
           claims.getSubject(),
           "",
@@ -215,6 +235,20 @@ public final class Tokens {
     } catch (ParseException | JOSEException | RuntimeException e) {
       // Nimbus throws unchecked exceptions for some garbage, such as a header of `null`.
       throw notAJwt();
+    }
+  }
+
+  /** Only the cluster's own tokens can have an exact time. */
+  private void requireNotRevoked(JWTClaimsSet claims, @Nullable Long exactMillis)
+      throws BadTokenException {
+    Date issued = claims.getIssueTime();
+    long issuedMillis =
+        issued == null
+            ? Revocations.UNDATED
+            : exactMillis != null ? exactMillis : issued.toInstant().toEpochMilli();
+    if (revocations.includes(claims.getSubject(), issuedMillis)) {
+      throw new BadTokenException(
+          "the operator has revoked this token", BadTokenException.Kind.REVOKED);
     }
   }
 

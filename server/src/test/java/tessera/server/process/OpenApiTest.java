@@ -66,7 +66,7 @@ class OpenApiTest {
     expect(400, "POST", "/v1/archival", "{}");
     expect(200, "GET", "/v1/servers/s2/relay?path=%2Fv1%2Freplicas%3Fserver%3Ds2", "");
     String paths =
-        "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /v1/secrets /v1/edit-times /v1/audit /metrics /healthz";
+        "/v1 /v1/openapi.json /v1/cluster /v1/placement /v1/replicas /v1/secrets /v1/policy /v1/edit-times /v1/audit /metrics /healthz";
     for (String path : paths.split(" ", -1)) {
       expect(200, "GET", path, "");
     }

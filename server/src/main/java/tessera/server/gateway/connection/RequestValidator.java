@@ -64,9 +64,11 @@ public record RequestValidator(Rights rights) {
       return new RequestValidator(tokens.verify(token, System.currentTimeMillis()));
     } catch (BadTokenException e) {
       String why = String.valueOf(e.getMessage());
-      throw e.mayPass()
-          ? RequestDeniedException.forNow(why)
-          : RequestDeniedException.unauthorized(why);
+      throw switch (e.kind()) {
+        case INVALID -> RequestDeniedException.unauthorized(why);
+        case REVOKED -> new RequestDeniedException(Answer.Invalid.Reason.REVOKED, why);
+        case UNVERIFIED -> RequestDeniedException.forNow(why);
+      };
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.server.auth.Tokens;
+import tessera.server.policy.PolicyInForce;
 
 /**
  * A gateway's settings for authentication, TLS and cross-origin requests.
@@ -16,7 +17,17 @@ import tessera.server.auth.Tokens;
  * @param clock the wall clock by which an open WebSocket's token expires
  */
 public record SecurityConfig(
-    Tokens tokens, @Nullable Tls tls, List<String> origins, InstantSource clock) {
+    Tokens tokens,
+    @Nullable Tls tls,
+    List<String> origins,
+    InstantSource clock,
+    PolicyInForce policy) {
+  /** Begins without a policy. */
+  public SecurityConfig(
+      Tokens tokens, @Nullable Tls tls, List<String> origins, InstantSource clock) {
+    this(tokens, tls, origins, clock, new PolicyInForce());
+  }
+
   /** Uses the system's clock. */
   public SecurityConfig(Tokens tokens, @Nullable Tls tls, List<String> origins) {
     this(tokens, tls, origins, InstantSource.system());
@@ -25,7 +36,7 @@ public record SecurityConfig(
   /** Returns settings that also let the pages of these servers call, before they are known. */
   public SecurityConfig allowingPagesOf(Stream<Address> servers) {
     List<String> all = Stream.concat(origins.stream(), servers.map(this::urlOf)).toList();
-    return new SecurityConfig(tokens, tls, all, clock);
+    return new SecurityConfig(tokens, tls, all, clock, policy);
   }
 
   /**

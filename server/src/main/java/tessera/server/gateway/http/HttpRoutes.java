@@ -119,6 +119,7 @@ public final class HttpRoutes {
           new Route(GET, "/v1/replicas/([^/]*)", RequestKind.SAMPLE, Exchange::sample),
           new Route(GET, "/v1/edit-times", RequestKind.EDIT_TIMES, Exchange::editTimes),
           new Route(GET, "/v1/secrets", Exchange::secrets),
+          new Route(GET, "/v1/policy", Exchange::policy),
           new Route(GET, "/v1/servers/([^/]*)/relay", RequestKind.RELAY, Exchange::relay),
           new Route(GET, "/v1/audit", RequestKind.AUDIT, Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
@@ -656,6 +657,12 @@ public final class HttpRoutes {
                 held.forEach(json::string);
                 json.endArray();
               }));
+    }
+
+    void policy() {
+      bearer().requireAdmin("ask which policy this server holds");
+      message();
+      respond(HttpResponses.ok(securityConfig.policy()::describe));
     }
 
     void relay() {

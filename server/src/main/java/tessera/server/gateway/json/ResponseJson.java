@@ -52,7 +52,7 @@ public final class ResponseJson {
       return switch (invalid.reason()) {
         case MALFORMED, EXPIRED, SETTLED, REUSED, NOT_A_REPLICA, READ_ONLY, UNKNOWN_FIELD ->
             HttpResponseStatus.BAD_REQUEST;
-        case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
+        case UNAUTHORIZED, REVOKED -> HttpResponseStatus.UNAUTHORIZED;
         case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
         case NO_SUCH_BOARD, NO_SUCH_SERVER -> HttpResponseStatus.NOT_FOUND;
         case CONFLICT, NOT_POSSIBLE -> HttpResponseStatus.CONFLICT;

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
@@ -237,17 +238,19 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     return bearer == null ? "" : bearer.rights().subject();
   }
 
-  /**
-   * Verifies the token again. Withdrawing a key is the way to revoke its tokens, and must end their
-   * watches too.
-   */
+  /** Verifies the token again. Revoking it, or withdrawing its key, must end its watches too. */
   private void onKeysChanged() {
     try {
       if (bearer != null) {
         RequestValidator.of(securityConfig.tokens(), token);
       }
     } catch (RequestDeniedException withdrawn) {
-      close(WebSocketCloseStatus.POLICY_VIOLATION, "unauthorized: the token is no longer good");
+      boolean isRevoked =
+          withdrawn.answer() instanceof Answer.Invalid it
+              && it.reason() == Answer.Invalid.Reason.REVOKED;
+      close(
+          WebSocketCloseStatus.POLICY_VIOLATION,
+          "unauthorized: the token is " + (isRevoked ? "revoked" : "no longer good"));
     }
   }
 

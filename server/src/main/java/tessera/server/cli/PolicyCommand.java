@@ -1,0 +1,47 @@
+package tessera.server.cli;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Shows which policy each server holds. A token is revoked only once all of them say so. */
+@Command(
+    name = "policy",
+    description = "Shows each server's policy and the quotas' use; exits 0 if all hold the same.",
+    sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class PolicyCommand implements Callable<Integer> {
+  @Mixin RemoteOptions remote;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    ArrayNode servers = ServerPoll.get(remote, "/v1/policy", "fingerprint", "revoked", "problem");
+    ObjectNode report = RemoteOptions.object().set("servers", servers);
+    boolean agreed =
+        servers.valueStream().allMatch(server -> troubleOf(server).isEmpty())
+            && servers.valueStream().map(it -> it.path("fingerprint")).distinct().count() == 1;
+    remote.show(report.put("agreed", agreed), PolicyCommand::print);
+    return agreed ? 0 : 1;
+  }
+
+  private static String troubleOf(JsonNode server) {
+    return server.path("trouble").asString("") + server.path("problem").asString("");
+  }
+
+  private static void print(JsonNode report) {
+    var table = new TextTable("SERVER", "POLICY", "REVOKED SUBJECTS", "TROUBLE");
+    for (JsonNode server : report.path("servers")) {
+      ObjectNode row = ((ObjectNode) server).deepCopy().put("trouble", troubleOf(server));
+      table.addFields(row, "name", "fingerprint", "revoked", "trouble");
+    }
+    table.print();
+    System.out.println(
+        report.path("agreed").asBoolean()
+            ? "Every server holds the same policy."
+            : "The servers differ, or some did not answer or cannot use their file.");
+  }
+}

@@ -1,0 +1,103 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
+import tessera.server.testing.Http;
+import tessera.server.testing.Socket;
+
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+final class PolicyTest {
+  @AutoClose private ProcessCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    cluster = new ProcessCluster(dir, 3);
+    for (ProcessCluster.Server server : cluster.servers) {
+      server.flags = List.of("--policy=" + fileOf(server.name));
+    }
+    write("{}", "s1", "s2", "s3");
+    cluster.found();
+  }
+
+  @Test
+  void aRevokedTokenEndsEverywhereAndALaterOneWorks() throws Exception {
+    Http old = via("s1", "--subject=feed");
+    Http other = via("s1", "--subject=ines");
+    String policy =
+        "{'revoked': [{'subject': 'feed', 'issuedBefore': %d}]}"
+            .formatted(System.currentTimeMillis());
+    Http later = via("s1", "--subject=feed");
+    try (var socket = Socket.to(old)) {
+      write(policy, "s1");
+
+      assertThat(socket.awaitClose()).contains("revoked");
+    }
+    assertThat(old.get("/v1/cluster").code()).isEqualTo(401);
+    assertThat(old.get("/v1/cluster").json().path("reason").asString()).isEqualTo("revoked");
+    assertThat(List.of(other, later))
+        .allSatisfy(it -> assertThat(it.get("/v1/cluster").code()).isEqualTo(200));
+    assertThat(report(1)).contains("The servers differ");
+
+    write(policy, "s2", "s3");
+    Await.until("all hold it", () -> isRevoked(old, "s2") && isRevoked(old, "s3"));
+    assertThat(report(0)).contains("Every server holds the same policy.");
+  }
+
+  @Test
+  void aBrokenFileKeepsTheLastPolicyAndPreventsAStart() throws Exception {
+    Http holder = via("s2", "--subject=feed");
+    write("{'revoked': [{'subject': 'feed'}]}", "s1", "s2", "s3");
+    Await.until("it is revoked", () -> isRevoked(holder, "s2"));
+
+    write("{'revoke': []}", "s2");
+
+    ProcessCluster.Server server = cluster.server("s2");
+    Await.until(
+        "it has read that", () -> server.http.get("/v1/policy").text().contains("cannot use"));
+    assertThat(isRevoked(holder, "s2")).isTrue();
+    assertThat(report(1)).contains("and not \"revoke\"");
+    server.kill();
+    try (var again = LaunchedProcess.in(cluster.dir, server.command())) {
+      assertThat(again.exitCode()).isNotZero();
+      assertThat(again.err()).contains("cannot use the policy");
+    }
+  }
+
+  private boolean isRevoked(Http holder, String server) throws Exception {
+    return new Http(cluster.server(server).port, holder.token()).get("/v1/cluster").code() == 401;
+  }
+
+  private Http via(String server, String... flags) throws Exception {
+    return new Http(cluster.server(server).port, cluster.token(flags));
+  }
+
+  private Path fileOf(String server) {
+    return cluster.dir.resolve(server + ".json");
+  }
+
+  private void write(String policy, String... servers) throws Exception {
+    for (String server : servers) {
+      Files.writeString(fileOf(server), policy.replace('\'', '"'));
+    }
+  }
+
+  private String report(int exitCode) throws Exception {
+    String url = "--url=http://" + cluster.server("s1").advertised;
+    try (var command =
+        LaunchedProcess.in(cluster.dir, "policy", url, "--secret-file=" + cluster.secret)) {
+      assertThat(command.exitCode()).as(command.out() + command.err()).isEqualTo(exitCode);
+      return command.out();
+    }
+  }
+}
