@@ -83,6 +83,7 @@
 - [Pipelined edits](pipelined-edits.md)
 - [Placing boards in cells of up to 30 servers](placement.md)
 - [Testing the simulator with planted bugs](planted-bugs.md)
+- [The policy file](policy-file.md)
 - [Presence: relaying cursors without ordering or storing them](presence.md)
 - [Batching the acknowledgements of many groups in one message](progress-feeds.md)
 - [Checking real servers from their clients' records](promise-checker.md)
