@@ -10,6 +10,7 @@ import type { DevCluster } from "./dev.ts";
 import { Figures } from "./Figures.tsx";
 import { isMinority, ReportSource } from "./reports.ts";
 import { Servers } from "./Servers.tsx";
+import { SlowEdits } from "./SlowEdits.tsx";
 import { Changes, KeptCopies, Troubles } from "./Troubles.tsx";
 import { extended, rowsOf, type Sample, unheardOf } from "./trend.ts";
 
@@ -89,6 +90,7 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
         )}
         <BoardCard id={route.boards[0]} {...{ route, source, pollMs, onSearch }} />
         <Troubles status={status} age={age} route={route} />
+        <SlowEdits rows={rows} source={source} route={route} />
         <KeptCopies copies={status.keptCopies} />
         <Changes status={status} />
       </div>

@@ -64,6 +64,20 @@ export interface BoardReport {
   readonly silent: readonly string[];
 }
 
+export interface SlowEdit {
+  readonly time: number;
+  readonly board: string;
+  readonly confirmed: boolean;
+  readonly micros: number;
+  readonly waitedFor?: string;
+  readonly stageMicros: Readonly<Record<string, number>>;
+}
+
+export interface EditTimes {
+  readonly server: string;
+  readonly slowest: readonly SlowEdit[];
+}
+
 /** The board that lists all the others. */
 export const DIRECTORY = ".directory";
 
@@ -117,9 +131,26 @@ export class ReportSource {
     return this.#get(this.#url, `/v1/boards/${encodeURIComponent(id)}/replicas`);
   }
 
-  #get<T>(url: string, path: string): Promise<T> {
+  /** Asks the servers that the page may reach, and through one of them the others that are named. */
+  async editTimes(names: readonly string[]): Promise<EditTimes[]> {
+    const path = "/v1/edit-times";
+    const answers = async (asked: Promise<EditTimes>[]) =>
+      (await Promise.allSettled(asked)).flatMap((it) =>
+        it.status === "fulfilled" ? it.value : [],
+      );
+    const direct = await answers(this.#urls.map((url) => this.#get(url, path)));
+    const relayed = await answers(
+      names
+        .filter((name) => !direct.some(({ server }) => server === name))
+        .map((name) => this.#get(this.#url, `/v1/servers/${name}/relay`, `&path=${path}`)),
+    );
+    // Behind a balancer, several addresses may lead to one server.
+    return [...new Map([...direct, ...relayed].map((it) => [it.server, it])).values()];
+  }
+
+  #get<T>(url: string, path: string, query = ""): Promise<T> {
     const headers = { authorization: `Bearer ${this.#token()}` };
     const signal = AbortSignal.timeout(SURVEY_MS + GRACE_MS);
-    return jsonOf(fetch(`${url}${path}?timeoutMs=${SURVEY_MS}`, { headers, signal }));
+    return jsonOf(fetch(`${url}${path}?timeoutMs=${SURVEY_MS}${query}`, { headers, signal }));
   }
 }

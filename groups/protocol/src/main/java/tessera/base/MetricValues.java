@@ -57,11 +57,22 @@ public final class MetricValues {
     }
   }
 
+  /** A gauge with a value for each of some other servers. */
+  public record ByPeer(String name, String help, Map<ServerId, Long> values) {
+    private ByPeer with(ByPeer other) {
+      var both = new TreeMap<>(values);
+      other.values.forEach((peer, value) -> both.merge(peer, value, Math::max));
+      return new ByPeer(name, help, both);
+    }
+  }
+
+  private final Map<String, ByPeer> byPeer = new TreeMap<>();
   private final Map<String, Value> values = new TreeMap<>();
   private final Map<String, Buckets> histograms = new TreeMap<>();
 
   /** Merges the entries that have the same name. */
-  MetricValues(List<Value> values, List<Buckets> histograms) {
+  MetricValues(List<Value> values, List<Buckets> histograms, List<ByPeer> byPeer) {
+    byPeer.forEach(each -> this.byPeer.merge(each.name(), each, ByPeer::with));
     values.forEach(each -> this.values.merge(each.name(), each, Value::with));
     histograms.forEach(each -> this.histograms.merge(each.name(), each, Buckets::with));
   }
@@ -70,7 +81,8 @@ public final class MetricValues {
   public static MetricValues merged(List<MetricValues> lanes) {
     return new MetricValues(
         lanes.stream().flatMap(lane -> lane.values().stream()).toList(),
-        lanes.stream().flatMap(lane -> lane.histograms().stream()).toList());
+        lanes.stream().flatMap(lane -> lane.histograms().stream()).toList(),
+        lanes.stream().flatMap(lane -> lane.byPeer().stream()).toList());
   }
 
   public long value(String name) {
@@ -79,6 +91,10 @@ public final class MetricValues {
 
   public Collection<Value> values() {
     return Collections.unmodifiableCollection(values.values());
+  }
+
+  public Collection<ByPeer> byPeer() {
+    return Collections.unmodifiableCollection(byPeer.values());
   }
 
   public Collection<Buckets> histograms() {

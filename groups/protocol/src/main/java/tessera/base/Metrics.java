@@ -38,6 +38,9 @@ public final class Metrics {
 
   private record Distribution(String name, String help, DurationHistogram histogram) {}
 
+  private record PeerGauge(String name, String help, Supplier<Map<ServerId, Long>> values) {}
+
+  private final Map<String, PeerGauge> peerGauges = new TreeMap<>();
   private final Map<String, Distribution> distributions = new TreeMap<>();
   private final Map<String, Metric> byName = new TreeMap<>();
   private final Map<String, Counter> counters = new HashMap<>();
@@ -76,6 +79,11 @@ public final class Metrics {
     gauge(name, help, Merge.SERVERS, () -> servers.get().size());
   }
 
+  /** Adds a gauge with a value for each of some servers. The highest of the lanes' counts. */
+  public void gaugeByPeer(String name, String help, Supplier<Map<ServerId, Long>> values) {
+    peerGauges.put(name, new PeerGauge(name, help, values));
+  }
+
   /** Returns the histogram with this name, creating it on first use. */
   public DurationHistogram histogram(String name, String help) {
     return distributions
@@ -101,6 +109,10 @@ public final class Metrics {
                 it ->
                     new MetricValues.Buckets(
                         it.name(), it.help(), it.histogram().counts(), it.histogram().sumSeconds()))
+            .toList(),
+        peerGauges.values().stream()
+            .filter(it -> isWanted.test(it.name()))
+            .map(it -> new MetricValues.ByPeer(it.name(), it.help(), it.values().get()))
             .toList());
   }
 

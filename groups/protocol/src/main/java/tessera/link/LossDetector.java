@@ -69,6 +69,7 @@ final class LossDetector {
   private int probes;
   private long deferredUntilNanos;
   private PathWidth width = new PathWidth();
+  private PathQuality quality = new PathQuality();
 
   LossDetector(CongestionWindow window, SendWindow sent, JumboPath jumbo) {
     this.jumbo = jumbo;
@@ -142,6 +143,7 @@ final class LossDetector {
     while (lossDueNanos() <= nowNanos) {
       SentDatagram lost = inFlight.removeFirst();
       window.onLost(lost.number(), lost.bytes());
+      quality.onFate(/* isLost= */ true);
       if (lost.bytes() > Network.MAX_DATAGRAM_BYTES) {
         jumbo.onLost(nowNanos);
       } else if (width.onLost(lost.bytes(), lost.sentNanos(), nowNanos)) {
@@ -158,6 +160,10 @@ final class LossDetector {
 
   void use(PathWidth ofLink) {
     width = ofLink;
+  }
+
+  void reportTo(PathQuality ofPeer) {
+    quality = ofPeer;
   }
 
   boolean isPathNarrow() {
@@ -220,7 +226,9 @@ final class LossDetector {
   private void onAcked(SentDatagram datagram, Ack ack, long nowNanos) {
     if (datagram.number() == ack.timed()) {
       rtt.onSample(nowNanos - datagram.sentNanos() - MICROSECONDS.toNanos(ack.heldMicros()));
+      quality.setRoundTrip(rtt.smoothedNanos());
     }
+    quality.onFate(/* isLost= */ false);
     window.onAcked(datagram.number(), datagram.bytes());
     width.onAcked(datagram.bytes());
     for (long frame : datagram.frames()) {

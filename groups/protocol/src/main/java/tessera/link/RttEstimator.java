@@ -34,6 +34,10 @@ final class RttEstimator {
     }
   }
 
+  long smoothedNanos() {
+    return smoothedNanos;
+  }
+
   Distance distance() {
     return sampled ? Distance.of(leastNanos) : Distance.UNKNOWN;
   }

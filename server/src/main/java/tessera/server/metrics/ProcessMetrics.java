@@ -13,6 +13,7 @@ import java.lang.management.MemoryType;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Reads the JVM's metrics. The first call loads the management classes, which is slow. */
 final class ProcessMetrics {
@@ -25,6 +26,15 @@ final class ProcessMetrics {
             "Heap in use after the latest collection, plus off-heap buffers.",
             (double) (heapAfterCollection() + offHeap())),
         Snapshots.of(
+            "tessera_collector_pauses_total",
+            "Pauses of the garbage collector, in which the whole server stands still.",
+            (double)
+                pausingCollectors().mapToLong(it -> Math.max(0, it.getCollectionCount())).sum()),
+        Snapshots.of(
+            "tessera_collector_pause_seconds_total",
+            "The time that those pauses have taken.",
+            pausingCollectors().mapToLong(it -> Math.max(0, it.getCollectionTime())).sum() / 1e3),
+        Snapshots.of(
             "process_cpu_seconds_total",
             "User and system CPU time.",
             Math.max(
@@ -35,6 +45,12 @@ final class ProcessMetrics {
             "process_start_time_seconds",
             "When the process started, in Unix time.",
             ManagementFactory.getRuntimeMXBean().getStartTime() / 1e3));
+  }
+
+  /** ZGC and Shenandoah also report their concurrent cycles, which stop nothing. */
+  private static Stream<GarbageCollectorMXBean> pausingCollectors() {
+    return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+        .filter(collector -> !collector.getName().endsWith("Cycles"));
   }
 
   private static long heapAfterCollection() {

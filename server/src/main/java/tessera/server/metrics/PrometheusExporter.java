@@ -51,6 +51,9 @@ public final class PrometheusExporter {
       all.add(
           Snapshots.histogram(PREFIX + each.name(), each.help(), each.counts(), each.sumSeconds()));
     }
+    for (MetricValues.ByPeer each : sample.byPeer()) {
+      all.add(Snapshots.gaugeByPeer(PREFIX + each.name(), each.help(), each.values()));
+    }
     all.addAll(ProcessMetrics.read());
     var text = new ByteArrayOutputStream();
     try {

@@ -10,7 +10,9 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.List;
+import java.util.Map;
 import tessera.base.DurationHistogram;
+import tessera.base.ServerId;
 
 /** Converts values to the data model of the Prometheus library. */
 final class Snapshots {
@@ -42,6 +44,18 @@ final class Snapshots {
               .build());
     }
     return counter.build();
+  }
+
+  static MetricSnapshot gaugeByPeer(String name, String help, Map<ServerId, Long> values) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+    values.forEach(
+        (peer, value) ->
+            gauge.dataPoint(
+                GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of("peer", peer.name()))
+                    .value(value.doubleValue())
+                    .build()));
+    return gauge.build();
   }
 
   private static CounterSnapshot.Builder counter(String name, String help) {

@@ -53,6 +53,7 @@ import tessera.server.gateway.json.RequestJsonReader;
 import tessera.server.gateway.json.RequestKind;
 import tessera.server.gateway.json.ResponseJson;
 import tessera.server.gateway.timing.EditTimes;
+import tessera.server.gateway.timing.TimeSummary;
 import tessera.server.metrics.PrometheusExporter;
 
 /** Routes each request of the HTTP API to its handler. */
@@ -641,9 +642,12 @@ public final class HttpRoutes {
         throw RequestDeniedException.malformed(
             "\"minutes\" must be from 1 to " + EditTimes.MAX_MINUTES);
       }
+      TimeSummary times = bridge.editTimesOfLast(minutes);
+      Consumer<ServerId> answer =
+          self -> respond(HttpResponses.ok(json -> times.write(json.field("server", self.name()))));
       inNamedCluster(
           HttpResponses::of,
-          () -> respond(HttpResponses.ok(bridge.editTimesOfLast(minutes)::write)));
+          () -> charged(charge -> bridge.ask(Service::name, charge, answer, this::refuse)));
     }
 
     void secrets() {

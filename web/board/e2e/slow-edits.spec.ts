@@ -1,0 +1,29 @@
+import { expect } from "@playwright/test";
+import { createQuay, edit } from "./cluster.ts";
+import { test } from "./planner.ts";
+
+test("the fleet page explains the slowest edits of all servers", async ({ open }) => {
+  const board = await createQuay("timed");
+  await edit(board, [{ op: "cancel", id: "p" }]);
+  const { page } = await open("admin", [board]);
+  await page.getByRole("link", { name: "Fleet" }).click();
+  const card = page.getByRole("region", { name: "Slowest edits" });
+
+  await card.getByRole("button", { name: "Explain them" }).click();
+
+  await expect(card.getByRole("listitem").first()).toContainText(/on s\d, it mostly waited for /);
+  await expect(card.getByRole("status")).toHaveText(
+    "From the last five minutes, on 5 of 5 servers.",
+  );
+});
+
+test("it does not take silent servers for servers without slow edits", async ({ open }) => {
+  const { page } = await open("admin", ["rotterdam-north"]);
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await page.context().route(/edit-times/, (route) => route.abort());
+  const card = page.getByRole("region", { name: "Slowest edits" });
+
+  await card.getByRole("button", { name: "Explain them" }).click();
+
+  await expect(card.getByRole("status")).toHaveText("No server answered.");
+});
