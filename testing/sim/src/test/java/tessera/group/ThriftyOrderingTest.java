@@ -55,6 +55,18 @@ final class ThriftyOrderingTest extends GroupScenario {
   }
 
   @Test
+  void aSequencerWhoseMajoritiesAreQuickPassesAPausedFollowerBySooner() {
+    begin(THREE);
+    confirmManyVia(D, 1_500);
+    for (ServerId paused : List.of(E, F, E, F)) {
+      fleet.pause(paused);
+      assertThat(timeOf(() -> confirmVia(D))).isLessThan(ofMillis(8));
+      fleet.resume(paused);
+      confirmManyVia(D, 30);
+    }
+  }
+
+  @Test
   void aWatcherOnAnyFollowerSeesEachEditAtOnce() {
     for (ServerId watched : FOLLOWERS) {
       begin(FIVE);
