@@ -332,7 +332,7 @@ public final class AdmissionQueue {
       this.reply = reply;
       this.place = subject.isOfMoves ? moveWindow.take() : null;
       if (place == null) {
-        moveWindow.addSingleEdits(1);
+        moveWindow.onSingleEditBegun();
       }
     }
 
@@ -340,9 +340,9 @@ public final class AdmissionQueue {
     public void accept(Reply given) {
       open.add(-1);
       if (place == null) {
-        moveWindow.addSingleEdits(-1);
+        moveWindow.onSingleEditEnded(clock.nanos() - startedNanos);
       } else {
-        place.free();
+        place.onMoveEnded();
       }
       window.close(board, subject, weight, isExcess, clock.nanos() - startedNanos);
       unblock(board);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,6 +31,8 @@ final class MoveWindowTest {
           clock,
           new Metrics());
 
+  private int waitingMoves;
+
   @Test
   void aSubjectsOtherEditsPassItsWaitingMoves() {
     submit(1_000, "ines", "east", "west");
@@ -50,8 +53,10 @@ final class MoveWindowTest {
       submit(1, "greedy", "board" + i, "west");
     }
 
-    assertThat(started).hasSize(WINDOW + 10);
-    assertThat(started).filteredOn(each -> each.edit().subject().equals("ines")).hasSize(5);
+    assertThat(started).hasSize(WINDOW + 10 + 10 / 4);
+    assertThat(started.subList(0, WINDOW + 10))
+        .filteredOn(each -> each.edit().subject().equals("ines"))
+        .hasSize(5);
   }
 
   @Test
@@ -74,7 +79,63 @@ final class MoveWindowTest {
     assertThat(started).hasSize(2_000);
   }
 
+  @Test
+  void movesAloneGetTenTimesThePlaces() {
+    assertThat(movesUnderWayAfterRounds(40, 0)).isEqualTo(512);
+  }
+
+  @Test
+  void singleEditsThatStayPromptLeaveThemThosePlaces() {
+    learnThatSingleEditsTake(10);
+
+    assertThat(movesUnderWayAfterRounds(40, 3)).isGreaterThanOrEqualTo(512);
+  }
+
+  @Test
+  void singleEditsThatAreLateTakeThePlacesAway() {
+    learnThatSingleEditsTake(2);
+    movesUnderWayAfterRounds(40, 0);
+
+    assertThat(movesUnderWayAfterRounds(5, 10)).isLessThan(WINDOW + 5);
+  }
+
+  private void learnThatSingleEditsTake(int millis) {
+    submit(1, "omar", "south");
+    pass(millis - 1);
+    answerAll();
+  }
+
+  /** In each round of 12 ms, all edits that have started are answered, the moves first. */
+  private long movesUnderWayAfterRounds(int rounds, int singleEdits) {
+    for (int round = 0; round < rounds; round++) {
+      answerAll();
+      for (int i = 0; i < 64 && waitingMoves < 1_000; i++, waitingMoves += 10) {
+        submitAtOnce(10, "ines", "east" + i, "west");
+      }
+      submitAtOnce(singleEdits, "omar", "south");
+      for (int i = 0; i < 12; i++) {
+        pass(1);
+      }
+    }
+    return started.stream().filter(each -> each.edit().parts().size() > 1).count();
+  }
+
+  private void answerAll() {
+    var open = new ArrayList<>(started);
+    started.clear();
+    open.sort(Comparator.comparing(each -> -each.edit().parts().size()));
+    for (Started each : open) {
+      waitingMoves -= each.edit().parts().size() - 1;
+      each.reply().accept(new Reply(new Answer.Reached(1), null));
+    }
+  }
+
   private void submit(int count, String subject, String... boards) {
+    submitAtOnce(count, subject, boards);
+    pass(1);
+  }
+
+  private void submitAtOnce(int count, String subject, String... boards) {
     List<Request.Part> parts =
         Stream.of(boards).map(board -> new Request.Part(board, new byte[2])).toList();
     for (int n = 1; n <= count; n++) {
@@ -83,7 +144,6 @@ final class MoveWindowTest {
           clock.nanos() + SECONDS.toNanos(5),
           unused -> {});
     }
-    pass(1);
   }
 
   private void pass(int millis) {
