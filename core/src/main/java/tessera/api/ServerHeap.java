@@ -37,6 +37,9 @@ public final class ServerHeap {
   /** Is replaced after each change of the totals, so that a lane seldom needs to look into them. */
   private volatile Object edition = new Object();
 
+  private record Scale(Object edition, double value) {}
+
+  private volatile Scale scale = new Scale(new Object(), 1);
   private volatile LongSupplier clientBytes = () -> 0;
 
   private final long elasticBytes;
@@ -91,9 +94,19 @@ public final class ServerHeap {
     if (!share.isElastic()) {
       return share.of(bytes);
     }
-    long left = leftByBoards() - published(COPIES);
-    double scale = Math.min(1, Math.max(LEAST_FOR_CLIENTS, (double) left / elasticBytes));
-    return (long) (scale * share.of(bytes));
+    return (long) (elasticScale() * share.of(bytes));
+  }
+
+  /** The gateway asks several times for each edit. */
+  private double elasticScale() {
+    Object latest = edition;
+    Scale known = scale;
+    if (known.edition != latest) {
+      double left = leftByBoards() - published(COPIES);
+      known = new Scale(latest, Math.min(1, Math.max(LEAST_FOR_CLIENTS, left / elasticBytes)));
+      scale = known;
+    }
+    return known.value;
   }
 
   /** Returns the size of all states at which replicas wait. It is always above their limit. */
