@@ -616,6 +616,16 @@ final class FailureDetectorTest {
   }
 
   @Test
+  void theTimeThatAHeartbeatWasHeldUpIsNotTakenForASlowClock() {
+    monitorEachOther();
+    network.delayNanos = datagram -> datagram.isFrom(b.server) ? 2_000_000_000L : 1;
+    network.runMillis(2_500);
+
+    long error = a.detector.lastWallMillis(b.id).orElseThrow() - b.server.clock.wallMillis();
+    assertThat(error).isBetween(-2L, 0L);
+  }
+
+  @Test
   void aListenerMayMonitorAndRelease() {
     monitorEachOther();
     var other = new ServerId("other");
