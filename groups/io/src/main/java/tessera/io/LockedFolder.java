@@ -41,12 +41,15 @@ final class LockedFolder implements Closeable {
   private LockedFolder(Path path, FileChannel lock) throws IOException {
     this.lock = lock;
     Path above = path.toAbsolutePath().resolve("..").normalize();
-    this.surroundings =
-        CarefulFiles.exists(above.resolve(LOCK)) ? above.resolve("..").normalize() : above;
+    this.surroundings = isLogs(above) ? above.resolve("..").normalize() : above;
     this.lockIdentity = FileIdentity.of(path.resolve(LOCK));
     this.identity = FileIdentity.of(path);
     this.entries = FileChannel.open(path, READ);
     this.opened = Files.newDirectoryStream(path);
+  }
+
+  static boolean isLogs(Path folder) throws IOException {
+    return CarefulFiles.exists(folder.resolve(LOCK));
   }
 
   /** Locks the folder, and creates it if necessary. */

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tessera.runtime.Disk;
+import tessera.runtime.Front;
 import tessera.runtime.UnwritableDisk;
 
 /** A {@link Disk} for reading a stopped server's segments without changing them. */
@@ -23,11 +24,13 @@ public final class ReadOnlyDisk implements UnwritableDisk {
   private final TreeMap<Long, SectorReader> readers = new TreeMap<>();
   private final SectorReader.Device device;
   private final boolean waits;
+  private final Front front;
 
   private ReadOnlyDisk(SortedMap<Long, Path> files, SectorReader.Device device) {
     this.files = files;
     this.device = device;
     this.waits = false;
+    this.front = Front.NONE;
     marks.addAll(Collections.nCopies(MARK_SLOTS, new byte[0]));
   }
 
@@ -36,7 +39,19 @@ public final class ReadOnlyDisk implements UnwritableDisk {
     return new ReadOnlyDisk(files, device);
   }
 
+  /** Takes the folder of a log, and finds its server's front log. */
   public ReadOnlyDisk(Path directory) throws IOException {
+    this(directory, frontIn(FrontFolder.of(directory)));
+  }
+
+  private static Front frontIn(Path folder) throws IOException {
+    return CarefulFiles.isFolder(folder)
+        ? Front.closed(new ReadOnlyDisk(folder, Front.NONE))
+        : Front.NONE;
+  }
+
+  private ReadOnlyDisk(Path directory, Front front) throws IOException {
+    this.front = front;
     this.device = (path, channel) -> channel::read;
     this.waits = true;
     // They are read first, so that they are not ahead of the segments if the server is running.
@@ -90,6 +105,11 @@ public final class ReadOnlyDisk implements UnwritableDisk {
   @Override
   public byte[] readMarkCopy(int slot) {
     return marks.get(slot);
+  }
+
+  @Override
+  public Front front() {
+    return front;
   }
 
   private Path pathOf(long segment) {

@@ -142,6 +142,9 @@ public final class Formats {
   /** A batch's mark lists its ledgers, so that an unreadable last write harms no others. */
   public static final int LISTED_MARKS = 13;
 
+  /** A busy log's batches name a write of the front log, which has their successors. */
+  public static final int FRONT_LOG = 13;
+
   /** An edit has no time while the clocks are tied, and a marked one after a time was set back. */
   public static final int DOUBTED_TIMES = 13;
 

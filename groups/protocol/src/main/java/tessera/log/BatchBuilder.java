@@ -1,5 +1,6 @@
 package tessera.log;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -7,6 +8,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.log.LedgerOperation.Kind;
+import tessera.runtime.Front;
 
 /**
  * Serialises changes into frames, frames into batches, and batches into segments. A frame gets its
@@ -17,8 +19,12 @@ import tessera.log.LedgerOperation.Kind;
  * written, and could otherwise destroy the end of the previous batch, which was acknowledged.
  */
 final class BatchBuilder {
-  /** One write, which fills the first bytes of its buffer, and the manifest of its own frames. */
-  record Batch(long position, byte[] buffer, BatchHeader header, byte[] manifest) {
+  /**
+   * One write, which fills the first bytes of its buffer, and the manifest of its own frames.
+   *
+   * @param frontWrite the write of the front log that it names, if any
+   */
+  record Batch(long position, byte[] buffer, BatchHeader header, byte[] manifest, long frontWrite) {
     int length() {
       return header.batchBytes();
     }
@@ -35,6 +41,7 @@ final class BatchBuilder {
   private final int sectorBytes;
   private final int maxFramesBytes;
   private final LongSupplier oldestPinned;
+  private final LongSupplier frontWrites;
   private final Consumer<Batch> onClosed;
   private final BatchManifest manifest = new BatchManifest();
   private byte[] buffer = new byte[BatchHeader.BYTES];
@@ -49,6 +56,9 @@ final class BatchBuilder {
   private int size;
   private int limit;
   private int framesDigest;
+  private long frontWrite;
+  private int manifestBytes;
+  private int manifestChecksum;
   private long changeStart = LogOffset.NONE;
   private boolean inChange;
 
@@ -58,6 +68,7 @@ final class BatchBuilder {
       int batchBytes,
       LongSupplier oldestPinned,
       IntSupplier format,
+      LongSupplier frontWrites,
       Consumer<Batch> onClosed) {
     this.salt = tail.salt();
     this.checksum = new Checksum(salt);
@@ -66,6 +77,7 @@ final class BatchBuilder {
     this.maxFramesBytes = Math.min(batchBytes, segmentBytes / 4);
     this.format = format;
     this.oldestPinned = oldestPinned;
+    this.frontWrites = frontWrites;
     this.onClosed = onClosed;
     this.previousManifest = tail.manifest();
     this.previousEnd = tail.syncedThrough();
@@ -84,7 +96,10 @@ final class BatchBuilder {
     for (int from = 0; ; flags = 0) {
       int left = length - from;
       if (room() < Math.min(left, smallestPiece(maxFramesBytes))) {
-        startBatch();
+        if (size > 0) {
+          close();
+        }
+        startBatch(frontWrites.getAsLong());
       }
       int piece = Math.min(left, room());
       flags |= piece < left ? LogFrame.CONTINUES : bounds & LogFrame.CLOSES;
@@ -129,11 +144,10 @@ final class BatchBuilder {
     return limit - size - LogFrame.HEADER_BYTES;
   }
 
-  private void startBatch() {
-    if (size > 0) {
-      close();
-    }
-    int prefix = BatchHeader.BYTES + previousManifest.length;
+  private void startBatch(long frontWrite) {
+    this.frontWrite = frontWrite;
+    manifestBytes = previousManifest.length + (frontWrite == Front.NO_WRITE ? 0 : Long.BYTES);
+    int prefix = BatchHeader.BYTES + manifestBytes;
     if (LogOffset.offset(position) + prefix + LogFrame.HEADER_BYTES + smallestPiece(maxFramesBytes)
         > segmentBytes) {
       position = LogOffset.of(LogOffset.segment(position) + 1, 0);
@@ -141,6 +155,10 @@ final class BatchBuilder {
     manifest.start(LogOffset.offset(position));
     reserve(prefix);
     System.arraycopy(previousManifest, 0, buffer, BatchHeader.BYTES, previousManifest.length);
+    if (frontWrite != Front.NO_WRITE) {
+      ByteBuffer.wrap(buffer).putLong(prefix - Long.BYTES, frontWrite);
+    }
+    manifestChecksum = checksum.of(position, buffer, BatchHeader.BYTES, manifestBytes);
     size = prefix;
     limit = Math.min(prefix + maxFramesBytes, segmentBytes - LogOffset.offset(position));
   }
@@ -150,25 +168,10 @@ final class BatchBuilder {
    */
   void close() {
     if (size == 0) {
-      startBatch();
+      startBatch(Front.NO_WRITE);
     }
-    // A base pins its segment only once it is complete, so its start must be kept until then.
-    long floor =
-        Math.min(oldestPinned.getAsLong(), LogOffset.segment(inChange ? changeStart : position));
-    var header =
-        new BatchHeader(
-            format.getAsInt(),
-            salt,
-            segmentBytes,
-            serial++,
-            previousEnd,
-            floor,
-            previousManifest.length,
-            checksum.of(position, previousManifest, 0, previousManifest.length),
-            size - BatchHeader.BYTES - previousManifest.length,
-            framesDigest);
-    header.write(buffer, position);
-    var batch = new Batch(position, buffer, header, manifest.toBytes());
+    var batch = new Batch(position, buffer, writeHeader(), manifest.toBytes(), frontWrite);
+    serial++;
     buffer = spare != null ? spare : new byte[size];
     spare = null;
     position = nextSector(batch.end());
@@ -178,6 +181,40 @@ final class BatchBuilder {
     limit = 0;
     framesDigest = 0;
     onClosed.accept(batch);
+  }
+
+  /** Gives the open batch the header with which it would end here. */
+  private BatchHeader writeHeader() {
+    // A base pins its segment only once it is complete, so its start must be kept until then.
+    long floor =
+        Math.min(oldestPinned.getAsLong(), LogOffset.segment(inChange ? changeStart : position));
+    var header =
+        new BatchHeader(
+            format.getAsInt(),
+            salt,
+            segmentBytes,
+            serial,
+            previousEnd,
+            floor,
+            manifestBytes,
+            manifestChecksum,
+            size - BatchHeader.BYTES - manifestBytes,
+            framesDigest,
+            frontWrite != Front.NO_WRITE);
+    header.write(buffer, position);
+    return header;
+  }
+
+  /** Returns the size of the open batch's {@link FrontPiece} after a position. */
+  int pieceBytes(long after) {
+    return FrontPiece.bytes(position, size, after);
+  }
+
+  void writePiece(ByteBuffer out, long after) {
+    if (pieceBytes(after) > 0) {
+      writeHeader();
+      FrontPiece.write(out, salt, position, buffer, size, after);
+    }
   }
 
   /** Takes back the buffer of a batch that the disk no longer reads. */

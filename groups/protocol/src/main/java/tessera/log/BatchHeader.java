@@ -3,6 +3,7 @@ package tessera.log;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Build;
+import tessera.base.Formats;
 
 /**
  * The header of a batch. A batch is one disk write, and consists of this header, the {@link
@@ -17,6 +18,8 @@ import tessera.base.Build;
  * @param floor the oldest segment that is needed once this batch is synced
  * @param framesDigest a digest of the frames' checksums, so that the pieces of two torn writes
  *     cannot pass as one complete batch
+ * @param namesFrontWrite whether the manifest ends with the serial number of a write of the {@link
+ *     FrontLog}. It is stored as the highest bit of the manifest's length
  */
 record BatchHeader(
     int format,
@@ -28,7 +31,8 @@ record BatchHeader(
     int manifestBytes,
     int manifestChecksum,
     int framesBytes,
-    int framesDigest) {
+    int framesDigest,
+    boolean namesFrontWrite) {
 
   static final int BYTES = 64;
 
@@ -36,6 +40,8 @@ record BatchHeader(
   private static final int CHECKSUM = 4;
   private static final int CHECKED = 8;
   private static final int SALT = 12;
+  private static final int MANIFEST_BYTES = 48;
+  private static final int NAMES_FRONT_WRITE = Integer.MIN_VALUE;
 
   int batchBytes() {
     return BYTES + manifestBytes + framesBytes;
@@ -51,7 +57,7 @@ record BatchHeader(
         .putLong(serial)
         .putLong(syncedThrough)
         .putLong(floor)
-        .putInt(manifestBytes)
+        .putInt(manifestBytes | (namesFrontWrite ? NAMES_FRONT_WRITE : 0))
         .putInt(manifestChecksum)
         .putInt(framesBytes)
         .putInt(framesDigest)
@@ -80,6 +86,10 @@ record BatchHeader(
     ByteBuffer header = ByteBuffer.wrap(bytes, offset + CHECKED, BYTES - CHECKED);
     int format = header.getInt();
     reader.requireReadable("the log", format);
+    int flag =
+        format >= Formats.FRONT_LOG
+            ? header.getInt(offset + MANIFEST_BYTES) & NAMES_FRONT_WRITE
+            : 0;
     var found =
         new BatchHeader(
             format,
@@ -88,10 +98,11 @@ record BatchHeader(
             header.getLong(),
             header.getLong(),
             header.getLong(),
+            header.getInt() ^ flag,
             header.getInt(),
             header.getInt(),
             header.getInt(),
-            header.getInt());
+            flag != 0);
     if (!found.isPossibleAt(position)) {
       throw UnreadableLogException.impossible("a batch's header");
     }
@@ -104,7 +115,7 @@ record BatchHeader(
         && serial >= 0
         && (syncedThrough == LogOffset.NONE || LogOffset.offset(syncedThrough) >= 0)
         && syncedThrough <= position
-        && manifestBytes >= 0
+        && manifestBytes >= (namesFrontWrite ? Long.BYTES : 0)
         && framesBytes >= 0
         && (long) LogOffset.offset(position) + BYTES + manifestBytes + framesBytes <= segmentBytes;
   }

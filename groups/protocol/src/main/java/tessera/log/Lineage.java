@@ -41,7 +41,7 @@ public record Lineage(long id, BootMark mark, IntSupplier format, boolean isDisk
     Ledger ledger = log.ledger(Log.Namespace.SERVER, LEDGER);
     byte[] state = ledger.state();
     long lineage = incarnation;
-    boolean isDiskOld = state != null && log.syncedBatch() < mark.batch();
+    boolean isDiskOld = state != null && (log.syncedBatch() < mark.batch() || log.hasOldFront());
     boolean inherits = false;
     if (state != null && !ledger.wasDamaged() && !isDiskOld) {
       var in = new Decoder(state);

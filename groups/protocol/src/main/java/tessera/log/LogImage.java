@@ -29,12 +29,21 @@ public record LogImage(Bounds bounds, @Nullable SegmentedLog log, boolean isFull
       return new LogImage(
           bounds,
           isOwn && log.syncedBatch() + 1 >= bounds.batches() ? log : null,
-          segments.segments().stream()
-              .allMatch(each -> isOwn && segments.unreadableSectors(each).isEmpty()));
+          !log.hasBadFront()
+              && segments.segments().stream()
+                  .allMatch(each -> isOwn && segments.unreadableSectors(each).isEmpty()));
     } catch (UnreadableLogException | UncheckedIOException e) {
       LOG.warn("An image of the log cannot be read yet: {}", e.getMessage());
       return new LogImage(bounds, null, false);
     }
+  }
+
+  /**
+   * Returns whether the image goes on in the front log, which then stays closed. That is so if
+   * recovery has found the log's end lost, and has therefore left its segment.
+   */
+  static boolean includesFront(Bounds bounds) {
+    return bounds.endOffset() == 0;
   }
 
   static long endOf(Bounds bounds) {

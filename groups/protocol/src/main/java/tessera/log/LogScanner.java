@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Build;
 import tessera.base.Formats;
 import tessera.runtime.Disk;
+import tessera.runtime.Front;
 
 /**
  * Reads the whole log once at startup, and distinguishes a torn tail from corruption (Alagappan et
@@ -27,6 +29,9 @@ import tessera.runtime.Disk;
  *
  * <p>A single last batch with bad sectors may be torn, or may have been synced and acknowledged
  * just before a loss of power. It counts as lost too, unless its mark shows that it was not synced.
+ *
+ * <p>If the last sound batch names a write of the front log, the log goes on in the {@link
+ * FrontReplay}. Any doubt about that counts as a loss to every ledger.
  */
 final class LogScanner {
   /** Receives the content of the log, in order. */
@@ -67,13 +72,27 @@ final class LogScanner {
    */
   private @Nullable ScannedBatch newest;
 
+  /** The batch before {@code latest}. */
+  private @Nullable ScannedBatch previous;
+
+  private final Optional<Disk> front;
+  private FrontReplay replay = FrontReplay.empty();
+  private final List<BatchBuilder.Batch> replayed = new ArrayList<>();
+
   private boolean hasGarbageAtEnd;
   private final List<Long> spoiledAhead = new ArrayList<>();
 
   /** Whether an operator has said that an unreadable end counts as torn, unless it was synced. */
   private final boolean isLastWriteGivenUp;
 
-  LogScanner(Disk disk, Build reader, boolean isLastWriteGivenUp, Listener listener) {
+  /** Takes the files of the front log, unless the log is an image that ends in its segments. */
+  LogScanner(
+      Disk disk,
+      Optional<Disk> front,
+      Build reader,
+      boolean isLastWriteGivenUp,
+      Listener listener) {
+    this.front = front;
     this.isLastWriteGivenUp = isLastWriteGivenUp;
     this.reader = reader;
     this.disk = disk;
@@ -205,6 +224,7 @@ final class LogScanner {
       salvage(next.manifest(), syncedThrough, checksum);
     }
     judgedSerial = next.serial() - 1;
+    previous = latest;
     latest = next;
   }
 
@@ -314,16 +334,72 @@ final class LogScanner {
         endOfPrevious = listed == null ? syncedThrough : listed.end();
       }
     }
-    if (judgedSerial > foundSerial) {
+    if (front.isPresent()) {
+      replay =
+          FrontReplay.read(
+              front.get(), frontWriteOf(last), header, syncedThrough, foundSerial, reader);
+    }
+    boolean isEndLost = judgedSerial > foundSerial;
+    if (isFrontLost(isEndLost)) {
+      reportBlindFlaw();
+      judgedSerial = Math.max(judgedSerial, foundSerial + 2);
+      // An image that ends with its segment includes the front log.
+      position = Math.max(position, LogOffset.of(LogOffset.segment(last.position()) + 1, 0));
+      isEndLost = true;
+    }
+    long resumedAt = position;
+    if (isEndLost) {
       flawsEnd = Long.MAX_VALUE;
+    } else if (!replay.batches().isEmpty()) {
+      endOfPrevious = acceptReplay();
+      resumedAt = replayed.get(0).position();
+      position = Math.max(position, endOfPrevious);
     }
     if (last.isWhole() && header.floor() < oldestSegment()) {
       flawsEnd = Math.max(flawsEnd, LogOffset.of(oldestSegment(), 0));
       listener.onHeadMissing();
     }
-    long resumedAt = position;
-    unreadable.stream().filter(sector -> sector >= resumedAt).forEach(spoiledAhead::add);
+    spoiledAhead.addAll(unreadableFrom(resumedAt, header.segmentBytes()));
     return tail(header.salt(), header.segmentBytes(), position, endOfPrevious);
+  }
+
+  /** Returns the write of the front log that the last synced batch names, if any. */
+  private long frontWriteOf(ScannedBatch last) {
+    return !last.isWhole()
+            && previous != null
+            && previous.serial() == last.serial() - 1
+            && previous.frontWrite() != ScannedBatch.LOST_NAME
+        ? previous.frontWrite()
+        : last.frontWrite();
+  }
+
+  /** If the end of the segments is lost, the loss of one batch has been reported, but no more. */
+  private boolean isFrontLost(boolean isEndLost) {
+    return replay.isLossProven()
+        || (replay.hasBadSectors() && !isLastWriteGivenUp)
+        || (isEndLost && replay.batches().size() > 1);
+  }
+
+  /**
+   * Accepts the front log's batches, and returns their end. The first is written over the torn
+   * batch, if there is one. That is safe, because nothing is acknowledged until it is synced.
+   */
+  private long acceptReplay() {
+    long floorInSegments = floor;
+    for (ScannedBatch batch : replay.batches()) {
+      accept(batch);
+      byte[] bytes = replay.read(batch.position(), batch.header().batchBytes());
+      replayed.add(
+          new BatchBuilder.Batch(
+              batch.position(), bytes, batch.header(), manifest.toBytes(), Front.NO_WRITE));
+    }
+    floor = floorInSegments;
+    lastSynced = judgedSerial;
+    return replayed.get(replayed.size() - 1).end();
+  }
+
+  FrontReplay frontReplay() {
+    return replay;
   }
 
   /**
@@ -385,9 +461,12 @@ final class LogScanner {
 
   private boolean isSound(long place, Checksum checksum) {
     long position = FrameLocation.position(place, oldestSegment());
-    var frame = new LogFrame(readIfThere(position, FrameLocation.length(place)), 0);
+    int length = FrameLocation.length(place);
+    boolean isReplayed = !replayed.isEmpty() && position >= replayed.get(0).position();
+    var frame =
+        new LogFrame(isReplayed ? replay.read(position, length) : readIfThere(position, length), 0);
     return frame.isSound(checksum, position, frame.bytes().length)
-        && frame.length() == FrameLocation.length(place)
+        && frame.length() == length
         && !frame.kind().standsForDamage();
   }
 
@@ -441,7 +520,8 @@ final class LogScanner {
         judgedSerial + 1,
         syncedThrough,
         manifestIsKnown ? manifest.toBytes() : BatchManifest.UNKNOWN,
-        floor);
+        floor,
+        replayed);
   }
 
   private void startManifest(int batchOffset) {

@@ -1,5 +1,6 @@
 package tessera.log;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -12,7 +13,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *     all checkpoints, or while an owner declines to make one
  * @param backlogBytes how much may wait to be synced before {@link Log#hasRoom} is false
  * @param lingerNanos how long a history record, or the seal of the last batch, waits for other
- *     changes to share its write
+ *     changes to share its write. What the front log has waits as long for its segment
  * @param reclaimPauseNanos the time between two small steps of reclamation
  * @param retryNanos the delay before a retry after the disk was full or an owner made no checkpoint
  * @param maxBatchDelayNanos how long a busy log may rest after it has begun a write
@@ -33,6 +34,11 @@ public record LogSettings(
   private static final int MIN_BATCH_BYTES = 128;
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int SEGMENTS_PER_DISK = 32;
+
+  /** A single client causes up to this many changes per write, and must not be delayed. */
+  private static final int SINGLE_CLIENT_CHANGES = 3;
+
+  private static final long REST_PER_CHANGE_NANOS = MICROSECONDS.toNanos(200);
 
   static final int MIN_SEGMENT_BYTES = 4 * MIN_BATCH_BYTES;
 
@@ -96,6 +102,13 @@ public record LogSettings(
         MILLISECONDS.toNanos(20),
         MILLISECONDS.toNanos(2),
         MILLISECONDS.toNanos(200));
+  }
+
+  /** Returns how long after beginning a write with so many changes the next may begin. */
+  long restNanosAfter(int changes) {
+    return changes > SINGLE_CLIENT_CHANGES
+        ? Math.min(changes * REST_PER_CHANGE_NANOS, maxBatchDelayNanos)
+        : 0;
   }
 
   public LogSettings withBudgetBytes(long bytes) {

@@ -1,5 +1,7 @@
 package tessera.log;
 
+import java.util.List;
+
 /**
  * The end of the log as recovery found it, from which writing continues.
  *
@@ -9,7 +11,8 @@ package tessera.log;
  * @param serial the serial number of the next batch
  * @param syncedThrough the end of the last accepted batch
  * @param manifest the manifest of that batch
- * @param floor the oldest segment that is needed, according to that batch
+ * @param floor the oldest segment that is needed, according to the last batch in the segments
+ * @param replayed the last accepted batches, if only the front log has them so far
  */
 record LogTail(
     long salt,
@@ -20,4 +23,5 @@ record LogTail(
     long serial,
     long syncedThrough,
     byte[] manifest,
-    long floor) {}
+    long floor,
+    List<BatchBuilder.Batch> replayed) {}

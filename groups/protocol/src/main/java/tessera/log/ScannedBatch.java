@@ -1,22 +1,29 @@
 package tessera.log;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Build;
+import tessera.runtime.Front;
 
 /**
  * A valid batch header that recovery has found, and the content that it could read after it.
  *
  * @param manifest the manifest of the previous batch, or null if it fails its checksum
+ * @param frontWrite the write of the front log that it names, if any, or {@link #LOST_NAME}
  * @param frames the batch's frames, or null unless all of them are valid
  */
 record ScannedBatch(
     long position,
     BatchHeader header,
     byte @Nullable [] manifest,
+    long frontWrite,
     @Nullable List<LogFrame> frames) {
+
+  /** The batch names a write, but the name is damaged. No write has this serial number. */
+  static final long LOST_NAME = Long.MIN_VALUE;
 
   static ScannedBatch read(byte[] segment, long position, Checksum checksum, Build reader) {
     BatchHeader header = BatchHeader.read(segment, position, reader);
@@ -25,10 +32,17 @@ record ScannedBatch(
     byte[] manifest = Arrays.copyOfRange(segment, manifestStart, framesStart);
     boolean sound =
         checksum.of(position, manifest, 0, manifest.length) == header.manifestChecksum();
+    long frontWrite = Front.NO_WRITE;
+    if (header.namesFrontWrite()) {
+      int nameStart = manifest.length - Long.BYTES;
+      frontWrite = sound ? ByteBuffer.wrap(manifest).getLong(nameStart) : LOST_NAME;
+      manifest = Arrays.copyOf(manifest, nameStart);
+    }
     return new ScannedBatch(
         position,
         header,
         sound ? manifest : null,
+        frontWrite,
         readFrames(segment, LogOffset.segment(position), framesStart, header, checksum));
   }
 

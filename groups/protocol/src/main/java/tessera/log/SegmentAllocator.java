@@ -222,7 +222,7 @@ final class SegmentAllocator {
     }
   }
 
-  private boolean lacksSpare() {
+  boolean lacksSpare() {
     return end <= reached + spareSegments;
   }
 

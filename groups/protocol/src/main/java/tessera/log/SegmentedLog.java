@@ -53,6 +53,8 @@ public final class SegmentedLog implements Log {
   private final Map<Long, Long> lastOfDamaged = new HashMap<>();
 
   private long flawsEnd;
+  private boolean hasBadFront;
+  private boolean hasOldFront;
 
   private SegmentedLog(
       Disk disk, LogTail tail, int lastFormat, LogSettings settings, Clock clock, Metrics metrics) {
@@ -127,11 +129,13 @@ public final class SegmentedLog implements Log {
       Clock clock,
       RandomGenerator random,
       Metrics metrics) {
-    return recover(disk, build, settings, false, clock, random, metrics);
+    return recover(
+        disk, Optional.of(disk.front().files()), build, settings, false, clock, random, metrics);
   }
 
   private static SegmentedLog recover(
       Disk disk,
+      Optional<Disk> front,
       Build build,
       LogSettings settings,
       boolean isLastWriteGivenUp,
@@ -139,12 +143,12 @@ public final class SegmentedLog implements Log {
       RandomGenerator random,
       Metrics metrics) {
     var recovery = new LogRecovery(disk.segments(), settings.length().maxRecords());
-    var scanner = new LogScanner(disk, build, isLastWriteGivenUp, recovery);
+    var scanner = new LogScanner(disk, front, build, isLastWriteGivenUp, recovery);
     LogTail tail = scanner.scan(random.nextLong(), settings.segmentBytes());
     Optional<LogRecovery> again = recovery.secondPass();
     if (again.isPresent()) {
       recovery = again.get();
-      scanner = new LogScanner(disk, build, isLastWriteGivenUp, recovery);
+      scanner = new LogScanner(disk, front, build, isLastWriteGivenUp, recovery);
       tail = scanner.scan(tail.salt(), tail.segmentBytes());
     }
     for (long sector : scanner.spoiledAhead()) {
@@ -160,6 +164,8 @@ public final class SegmentedLog implements Log {
       log.keepImage(tail.position(), scanner.syncedBatches());
     }
     log.flawsEnd = scanner.flawsEnd();
+    log.hasBadFront = scanner.frontReplay().hasBadSectors();
+    log.hasOldFront = scanner.frontReplay().isOld();
     log.start(recovered);
     return log;
   }
@@ -174,6 +180,7 @@ public final class SegmentedLog implements Log {
     boolean isDamageNew = recovered.stream().anyMatch(Recovered::isFlawed);
     List<Long> bad = scanner.unreadableFrom(isDamageNew ? 0 : keptEnd, tail.segmentBytes());
     return (isDamageNew && hasImages())
+        || scanner.frontReplay().hasBadSectors()
         || (hasMetFlaw
             && scanner.syncedBatches() > 0
             && bad.stream().anyMatch(sector -> sector < tail.position()));
@@ -204,11 +211,14 @@ public final class SegmentedLog implements Log {
 
   private LogImage readImage(Bounds bounds, Build build) {
     boolean isGivenUp = disk.images().isLastWriteGivenUp(bounds);
+    Optional<Disk> front =
+        LogImage.includesFront(bounds) ? Optional.of(disk.front().files()) : Optional.empty();
     return LogImage.read(
         disk,
         bounds,
         salt,
-        image -> recover(image, build, settings, isGivenUp, new Clock(), () -> 0, new Metrics()));
+        image ->
+            recover(image, front, build, settings, isGivenUp, new Clock(), () -> 0, new Metrics()));
   }
 
   /** Removes an image, once all that has been taken from it is synced. */
@@ -221,6 +231,16 @@ public final class SegmentedLog implements Log {
   public boolean mayLackChangesAfter(LogImage earlier, Namespace namespace, int number) {
     long last = lastOfDamaged.getOrDefault(LedgerKey.of(namespace, number), LogOffset.NONE);
     return Math.max(last, flawsEnd) > LogImage.endOf(earlier.bounds());
+  }
+
+  /** Returns whether its recovery needed the front log, and met bad sectors there. */
+  boolean hasBadFront() {
+    return hasBadFront;
+  }
+
+  /** Returns whether its recovery needed the front log, and found an old copy. */
+  boolean hasOldFront() {
+    return hasOldFront;
   }
 
   long salt() {

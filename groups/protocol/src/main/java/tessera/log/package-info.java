@@ -15,7 +15,10 @@
  * finds which frames are valid and which are lost, and {@code LogRecovery} derives the effect on
  * each ledger. One flipped bit damages at most one ledger.
  *
- * <p>The thread of the event loop owns everything here, and disk operations are asynchronous.
+ * <p>A busy log also hands each turn's changes to the {@code FrontLog}, which all logs of a server
+ * share, and then writes its own batches only now and then.
+ *
+ * <p>The thread of the event loop owns everything else here, and disk operations are asynchronous.
  */
 @NullMarked
 package tessera.log;

@@ -105,12 +105,16 @@ public interface Disk {
 
   /**
    * Like {@link #write}, for the first bytes of a buffer. The caller leaves them unchanged until
-   * {@code synced} runs, and may then reuse the buffer. The mark and its copy are synced with the
-   * write, unless this disk keeps none.
+   * {@code synced} runs, and may then reuse the buffer.
    */
+  default void writeFrom(long segment, int offset, byte[] buffer, int length, Runnable synced) {
+    write(segment, offset, Arrays.copyOf(buffer, length), synced);
+  }
+
+  /** Also syncs a mark and its copy with the write, unless this disk keeps none. */
   default void writeFrom(
       long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
-    write(segment, offset, Arrays.copyOf(buffer, length), synced);
+    writeFrom(segment, offset, buffer, length, synced);
   }
 
   /**
@@ -146,6 +150,11 @@ public interface Disk {
 
   default LogImages images() {
     return LogImages.NONE;
+  }
+
+  /** Returns the front log that this disk shares with the others of its server. */
+  default Front front() {
+    return Front.NONE;
   }
 
   /** Durably removes a segment from the log. */

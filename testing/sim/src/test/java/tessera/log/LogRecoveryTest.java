@@ -591,7 +591,8 @@ final class LogRecoveryTest {
     long payload = rig.find("?".repeat(BatchHeader.BYTES));
     byte[] forged = new byte[BatchHeader.BYTES];
     long guessedSalt = 42;
-    new BatchHeader(Formats.FIRST_VERSIONED, guessedSalt, SEGMENT_BYTES, 99, payload, 0, 0, 0, 0, 0)
+    new BatchHeader(
+            Formats.FIRST_VERSIONED, guessedSalt, SEGMENT_BYTES, 99, payload, 0, 0, 0, 0, 0, false)
         .write(forged, payload);
     long tornHeader = rig.find("kept") + "kept".length() + LogFrame.HEADER_BYTES;
     rig.disk.flipBit(0, LogOffset.offset(tornHeader));

@@ -6,6 +6,8 @@ import tessera.base.Formats;
 import tessera.group.api.Group;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.ObservedReplica;
+import tessera.sim.world.SimulatedDisk;
+import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
 /** Faults that change a server's lanes, or that strike only one lane's part of its folder. */
@@ -39,13 +41,21 @@ final class LaneFaults {
 
   static void wipeLane(FaultContext context, SimulatedServer victim) {
     if (context.disks.allowsDamaging(victim.id())) {
-      victim.wipeLane(anyLane(context, victim));
+      if (strikesFront(context, victim)) {
+        victim.spoilFront("an empty", SimulatedDisk::wipe);
+      } else {
+        victim.wipeLane(anyLane(context, victim));
+      }
     }
     ServerFaults.crash(context, victim);
   }
 
   /** A copy of a running server's folder catches its lanes at different times. */
   static void ageLane(FaultContext context, SimulatedServer victim) {
+    if (strikesFront(context, victim)) {
+      ageFront(context, victim);
+      return;
+    }
     int lane = anyLane(context, victim);
     context
         .oldImage(victim)
@@ -54,7 +64,26 @@ final class LaneFaults {
     ServerFaults.crash(context, victim);
   }
 
-  static int anyLane(FaultContext context, SimulatedServer server) {
+  private static void ageFront(FaultContext context, SimulatedServer victim) {
+    context
+        .oldImage(victim)
+        .flatMap(SimulatedFolder.Image::front)
+        .filter(image -> context.disks.allowsAgeing(victim.id()))
+        .ifPresent(image -> victim.spoilFront("an old", disk -> disk.restore(image)));
+    ServerFaults.crash(context, victim);
+  }
+
+  static SimulatedDisk anyDisk(FaultContext context, SimulatedServer server) {
+    return strikesFront(context, server)
+        ? server.folder().front().orElseThrow()
+        : server.folder().disk(anyLane(context, server));
+  }
+
+  private static boolean strikesFront(FaultContext context, SimulatedServer server) {
+    return server.folder().front().isPresent() && context.random.oneIn(3);
+  }
+
+  private static int anyLane(FaultContext context, SimulatedServer server) {
     int lanes = server.folder().lanes();
     return lanes == 1 ? 0 : context.random.between(0, lanes - 1);
   }

@@ -144,7 +144,7 @@ final class ServerFaults {
     if (context.isFounding() || !context.random.oneIn(3)) {
       victim.crash();
     }
-    SimulatedDisk disk = victim.folder().disk(LaneFaults.anyLane(context, victim));
+    SimulatedDisk disk = LaneFaults.anyDisk(context, victim);
     if (inLastWrite ? disk.flipBitInLastWrite() : disk.flipBit()) {
       context
           .fleet

@@ -9,7 +9,9 @@ import java.util.function.LongConsumer;
 import tessera.base.ServerId;
 import tessera.runtime.BootMark;
 import tessera.runtime.Disk;
+import tessera.runtime.Front;
 import tessera.runtime.LogImages;
+import tessera.runtime.UnwritableDisk;
 
 /**
  * Wraps a disk for one server process. Writes are reported to the observers, and completion
@@ -20,15 +22,18 @@ final class ObservedDisk implements Disk {
   private final ServerId server;
   private final Disk disk;
   private final Consumer<Runnable> inbox;
+  private final ObservedFront front;
   private int changesUnderWay;
   private boolean isRecovering = true;
   private boolean isReplaced;
 
-  ObservedDisk(World world, ServerId server, Disk disk, Consumer<Runnable> inbox) {
+  ObservedDisk(
+      World world, ServerId server, Disk disk, Consumer<Runnable> inbox, Runnable onFrontOpen) {
     this.world = world;
     this.server = server;
     this.disk = disk;
     this.inbox = inbox;
+    this.front = new ObservedFront(disk.front(), FrontFiles::new, this::onWriting, onFrontOpen);
   }
 
   /**
@@ -44,7 +49,7 @@ final class ObservedDisk implements Disk {
   }
 
   boolean isIdle() {
-    return changesUnderWay == 0;
+    return changesUnderWay == 0 && front.isIdle();
   }
 
   @Override
@@ -69,7 +74,10 @@ final class ObservedDisk implements Disk {
 
   @Override
   public byte[] readNow(long segment, int offset, int length) {
-    byte[] bytes = disk.readNow(segment, offset, length);
+    return onRead(disk.readNow(segment, offset, length));
+  }
+
+  private byte[] onRead(byte[] bytes) {
     if (isRecovering) {
       world.tell(observer -> observer.onSynced(server, bytes));
     }
@@ -100,6 +108,14 @@ final class ObservedDisk implements Disk {
   /** Reports that a write begins, and returns the callback for its end. */
   private Runnable observe(byte[] bytes, Runnable synced) {
     changesUnderWay++;
+    Runnable report = onWriting(bytes);
+    return () -> {
+      report.run();
+      finish(synced);
+    };
+  }
+
+  private Runnable onWriting(byte[] bytes) {
     world.tell(observer -> observer.onWriting(server, bytes));
     return () -> {
       if (isReplaced) {
@@ -107,7 +123,6 @@ final class ObservedDisk implements Disk {
       } else {
         world.tell(observer -> observer.onSynced(server, bytes));
       }
-      finish(synced);
     };
   }
 
@@ -139,6 +154,50 @@ final class ObservedDisk implements Disk {
   @Override
   public void onLoss(LongConsumer listener) {
     disk.onLoss(segment -> inbox.accept(() -> listener.accept(segment)));
+  }
+
+  @Override
+  public Front front() {
+    return front;
+  }
+
+  /** Reports what recovery reads of the front log. */
+  private final class FrontFiles implements UnwritableDisk {
+    private final Disk files;
+
+    FrontFiles(Disk files) {
+      this.files = files;
+    }
+
+    @Override
+    public int sectorBytes() {
+      return files.sectorBytes();
+    }
+
+    @Override
+    public List<Long> segments() {
+      return files.segments();
+    }
+
+    @Override
+    public int sizeOf(long segment) {
+      return files.sizeOf(segment);
+    }
+
+    @Override
+    public byte[] readNow(long segment, int offset, int length) {
+      return onRead(files.readNow(segment, offset, length));
+    }
+
+    @Override
+    public List<Integer> unreadableSectors(long segment) {
+      return files.unreadableSectors(segment);
+    }
+
+    @Override
+    public BootMark bootMark() {
+      return files.bootMark();
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import tessera.log.LogSettings;
 import tessera.log.SegmentedLog;
 import tessera.runtime.Clock;
 import tessera.runtime.Disk;
+import tessera.runtime.Front;
 import tessera.runtime.UnwritableDisk;
 
 /** Reads a server's log without changing its disk, as {@code tessera salvage} does. */
@@ -35,6 +36,11 @@ public final class OfflineLog {
     @Override
     public List<Long> segments() {
       return disk.segments();
+    }
+
+    @Override
+    public Front front() {
+      return Front.closed(disk.front().files());
     }
 
     @Override

@@ -25,6 +25,7 @@ import tessera.archive.SharedRoom;
 import tessera.group.GroupNode;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
+import tessera.runtime.Front;
 import tessera.runtime.LogImages;
 import tessera.runtime.UnwritableDisk;
 
@@ -90,6 +91,7 @@ public final class SimulatedDisk implements Disk {
   private Extent tornWrite = Extent.NONE;
 
   private LongConsumer lossListener = segment -> {};
+  private Front front = Front.NONE;
   private long crashes;
   private boolean stalled;
   private long extraNanos;
@@ -132,6 +134,16 @@ public final class SimulatedDisk implements Disk {
   @Override
   public SimulatedBootMark bootMark() {
     return bootMark;
+  }
+
+  /** Sets the front log that a log on this disk finds when it is next opened. */
+  public void use(Front front) {
+    this.front = front;
+  }
+
+  @Override
+  public Front front() {
+    return front;
   }
 
   @Override
@@ -397,6 +409,18 @@ public final class SimulatedDisk implements Disk {
     crashes++;
     lossListener = segment -> {};
     queues.forEach(OperationQueue::interrupt);
+  }
+
+  /** Runs an action of the disk's current process later. */
+  public void afterUnlessCrashed(long nanos, Runnable action) {
+    long crashesBefore = crashes;
+    scheduler.after(
+        nanos,
+        () -> {
+          if (crashes == crashesBefore) {
+            action.run();
+          }
+        });
   }
 
   /** From now on, a power loss destroys every sector that the write under way touches. */
@@ -671,6 +695,11 @@ public final class SimulatedDisk implements Disk {
     return !damaged.isEmpty();
   }
 
+  /** Notes that nothing which was damaged will be read again. */
+  void forgetDamage() {
+    damaged.clear();
+  }
+
   public Image image() {
     var image = new Image(files, lastWrite, damaged);
     image.marks.putAll(marks);
@@ -735,15 +764,8 @@ public final class SimulatedDisk implements Disk {
         return;
       }
       busy = true;
-      long crashesBefore = crashes;
       long typical = random.nextInt(ONE_SLOW_IN) == 0 ? SLOW_FACTOR * TYPICAL_NANOS : TYPICAL_NANOS;
-      scheduler.after(
-          typical / 2 + random.nextLong(typical) + extraNanos,
-          () -> {
-            if (crashes == crashesBefore) {
-              finish();
-            }
-          });
+      afterUnlessCrashed(typical / 2 + random.nextLong(typical) + extraNanos, this::finish);
     }
 
     private void finish() {

@@ -92,7 +92,7 @@ final class SimulatedLane {
     this.number = number;
     this.random = world.newRandom();
     this.startNanos = world.nanos();
-    this.disk = new ObservedDisk(world, id, storage, this::post);
+    this.disk = new ObservedDisk(world, id, storage, this::post, server.folder()::onFrontOpen);
     var stack =
         new GroupNode(
             config.forGroupNode().on(server.build()),

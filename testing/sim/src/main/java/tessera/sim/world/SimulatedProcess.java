@@ -32,6 +32,7 @@ final class SimulatedProcess implements Lanes {
       SimulatedNetwork network) {
     this.world = world;
     var heap = new ServerHeap(configs.get(0).heapBytes(), configs.size(), new HashMap<>());
+    server.folder().openFront(lane -> task -> lanes.get(lane).post(task));
     for (NodeConfig config : configs) {
       lanes.add(
           new SimulatedLane(world, server, number, config, heap, network.at(config.advertised())));

@@ -291,7 +291,7 @@ public final class SimulatedServer {
   private void tellDamage(Observer observer, ServerId lane) {
     if (lane.lane() >= folder.lanes()) {
       observer.onLaneGone(lane);
-    } else if (folder.disk(lane.lane()).isDamaged()) {
+    } else if (folder.isDamaged(lane.lane())) {
       observer.onDiskSpoiled(lane);
       observer.onDiskDamaged(lane);
     }
@@ -427,6 +427,14 @@ public final class SimulatedServer {
 
   public void wipeLane(int lane) {
     spoilLane(lane, "an empty", SimulatedDisk::wipe);
+  }
+
+  /** Crashes it, and changes the disk of its front log, which any lane may need. */
+  public void spoilFront(String kind, Consumer<SimulatedDisk> fault) {
+    crash();
+    world.fault("give " + id() + " " + kind + " front log");
+    fault.accept(folder.front().orElseThrow());
+    tellOfLanes(Observer::onDiskSpoiled);
   }
 
   private void spoilLane(int lane, String kind, Consumer<SimulatedDisk> fault) {
