@@ -244,11 +244,12 @@ public final class FrontLog {
         });
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // Both buffers are allocated here.
   private void write() {
     long serial = nextSerial;
     long start = startOfNext();
     int offset = (int) (start % fileBytes);
-    FrontWrite.complete(next, serial, offset);
+    FrontWrite.complete(next.array(), next.position(), serial, offset);
     // Whole sectors are written, which mends bad ones, and needs no read.
     int padding = Math.floorMod(-next.position(), files.sectorBytes());
     reserve(padding);
@@ -258,14 +259,14 @@ public final class FrontLog {
     ends[fileOf(serial)] = start + length + Math.floorMod(-length, files.writeUnitBytes());
     long restEndNanos = pacer.nanos() + settings.restNanosAfter(nextChanges);
 
-    ByteBuffer full = next;
-    next = inFlight;
-    inFlight = full;
+    ByteBuffer free = inFlight;
+    inFlight = next;
+    next = free;
     clearNext();
     nextSerial++;
     isBusy = true;
     files.writeFrom(
-        fileOf(serial), offset, full.array(), length, () -> onWritten(serial, restEndNanos));
+        fileOf(serial), offset, inFlight.array(), length, () -> onWritten(serial, restEndNanos));
   }
 
   private void onWritten(long serial, long restEndNanos) {

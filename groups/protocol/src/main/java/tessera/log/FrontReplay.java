@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -64,7 +65,7 @@ final class FrontReplay {
     if (named == ScannedBatch.LOST_NAME) {
       return false;
     }
-    TreeMap<Long, FrontWrite> writes = writesFrom(files, named);
+    NavigableMap<Long, FrontWrite> writes = writesFrom(files, named);
     long next = named;
     for (; writes.containsKey(next); next++) {
       Optional<ByteBuffer> body = writes.get(next).readBody(files);
@@ -79,7 +80,7 @@ final class FrontReplay {
     return next >= named + FrontLog.FILES && writes.higherKey(next) == null;
   }
 
-  private static TreeMap<Long, FrontWrite> writesFrom(Disk files, long named) {
+  private static NavigableMap<Long, FrontWrite> writesFrom(Disk files, long named) {
     var writes = new TreeMap<Long, FrontWrite>();
     for (long file : files.segments()) {
       int size = files.sizeOf(file);

@@ -21,15 +21,15 @@ record FrontWrite(long serial, long file, int offset, int bodyBytes, int bodyChe
   private static final int BODY_BYTES = 12;
   private static final int BODY_CHECKSUM = 16;
 
-  /** Fills in the header of a write whose body ends at the buffer's position. */
-  static void complete(ByteBuffer write, long serial, int offset) {
+  /** Fills in the header of a write of this length, without its padding. */
+  static void complete(byte[] write, int length, long serial, int offset) {
     var checksum = new Checksum(serial);
-    int bodyBytes = write.position() - HEADER_BYTES;
-    write
+    int bodyBytes = length - HEADER_BYTES;
+    ByteBuffer.wrap(write)
         .putLong(SERIAL, serial)
         .putInt(BODY_BYTES, bodyBytes)
-        .putInt(BODY_CHECKSUM, checksum.of(offset, write.array(), HEADER_BYTES, bodyBytes))
-        .putInt(0, checksum.of(offset, write.array(), SERIAL, HEADER_BYTES - SERIAL));
+        .putInt(BODY_CHECKSUM, checksum.of(offset, write, HEADER_BYTES, bodyBytes))
+        .putInt(0, checksum.of(offset, write, SERIAL, HEADER_BYTES - SERIAL));
   }
 
   static Optional<FrontWrite> at(Disk files, long file, int offset) {

@@ -1,8 +1,9 @@
 package tessera.sim.world;
 
+import static tessera.base.Invariants.invariant;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import tessera.runtime.Disk;
@@ -73,7 +74,7 @@ final class ObservedFront implements Front {
 
   @Override
   public long add(int length, int changes, Consumer<ByteBuffer> source) {
-    byte[][] added = new byte[1][];
+    byte[] added = new byte[length];
     long serial =
         front.add(
             length,
@@ -81,10 +82,11 @@ final class ObservedFront implements Front {
             out -> {
               int from = out.position();
               source.accept(out);
-              added[0] = Arrays.copyOfRange(out.array(), from, out.position());
+              invariant(out.position() == from + length, "a log adds what it has announced");
+              out.get(from, added);
             });
     if (serial != NO_WRITE) {
-      unsynced.add(new Added(serial, reporter.onWriting(added[0])));
+      unsynced.add(new Added(serial, reporter.onWriting(added)));
     }
     return serial;
   }
