@@ -70,9 +70,11 @@ final class CommandOutputTest {
       s1.http.insist("DELETE", "/v1/boards/north?purge=true", "");
       Await.until(
           "the replica is set aside", () -> s1.http.metric("tessera_replicas_set_aside_total") > 0);
-      createAndAwait(s1, "south");
-      s1.kill();
       Path segment = s1.firstSegmentWith("doomed");
+      // The front log would mend the last batch, so a later one must follow.
+      createAndAwait(s1, "south");
+      s1.firstSegmentWith("south");
+      s1.kill();
       Files.writeString(
           segment, Files.readString(segment, ISO_8859_1).replace("doomed", "rotten"), ISO_8859_1);
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -69,13 +70,19 @@ final class ProcessCluster implements AutoCloseable {
       }
     }
 
-    Path firstSegmentWith(String text) throws IOException {
+    /** It waits, because a running server may have the text in its front log alone. */
+    Path firstSegmentWith(String text) throws Exception {
+      Await.until("a segment has " + text, () -> findSegmentWith(text).isPresent());
+      return findSegmentWith(text).orElseThrow();
+    }
+
+    private Optional<Path> findSegmentWith(String text) throws IOException {
       for (Path segment : segments()) {
         if (Files.readString(segment, ISO_8859_1).contains(text)) {
-          return segment;
+          return Optional.of(segment);
         }
       }
-      throw new AssertionError("no segment has " + text);
+      return Optional.empty();
     }
 
     void kill() {
