@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 import tessera.testing.FreePorts;
 
