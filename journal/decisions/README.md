@@ -41,6 +41,7 @@
 - [What changed in each format](format-history.md)
 - [Detecting changes to the wire and disk formats](format-versions.md)
 - [Which `unknown` a minority may answer](former-rosters-in-a-minority.md)
+- [One durable write for a whole server](front-log.md)
 - [Guarding the names that an edit uses](guarding-names.md)
 - [Graceful shutdown on SIGTERM](handing-over.md)
 - [The history in backups](history-in-backups.md)
