@@ -23,16 +23,23 @@ Kept copies from an image had the same gap. Such a copy was also dated at the st
 
 The first version lost a race on one seed in twelve. Edits that only the image's log held are taken back where the first survey misses them, but a survey looks for nothing in a stream whose end is unknown. If a kept copy learned its end during that survey, nothing counted as missing, and those edits were dropped.
 
-## What is left
+## A survivor whose history was in sight
 
-A kept copy from an image gets no history if its board has gone on with that very history, because only the replica's own ledger was damaged. The edits up to the survivor's last are then in the board's history. Those between that and the copy's checkpoint are in neither, because the new era has replaced them; the copy's state has their effects. Scattered bad sectors cost 4 of 80 edits in one simulated run.
+A kept copy from an image still got no history if its board had gone on with that very history, because only the replica's own ledger was damaged. The edits between the survivor's last and the copy's checkpoint were then in neither, since the new era had replaced them. Scattered bad sectors cost 4 of 80 edits in one simulated run.
 
-Three fixes were weighed by reading the code. None has been built.
-
-| Option | What stands against it |
+| Option | Verdict |
 | --- | --- |
 | Let the copy share the board's history. | The archive knows one owner for each id, and the board's retention would expire the copy's edits. |
-| Copy the shared edits when the kept copy is made. | It saves only edits that the board has anyway. If the checkpoint is past the survivor's last edit, the copy still shows none, since `KeptHistory.after` needs them all up to the checkpoint. |
-| Begin a new history at `accept-loss` if the log has an image, and keep the old one as a former one. | `FormerHistories` would have to supply edits across eras, up to the survivor's last. It would also have to go on once the kept copy owns the old history, or a sole survivor's board would lose its own. |
+| Copy the shared edits when the kept copy is made. | It saves only edits that the board has anyway. |
+| Refuse `accept-loss` while the log has an image. | If the sectors stay bad, the operator would have to delete the image, and with it the kept copy too. |
+| Begin a new history at every start with a damaged log. | Each unreadable last write would have a whole lane's histories copied again. |
+| **Begin a new history when a loss is accepted, if the log has an image** (`FormerHistories.spare`). | The old one is a former history, which the kept copy takes as before. It records the last edit that it shares, and supplies the new one up to there, without waiting for peers. |
 
-Only the last ends the loss, because it acts before the new era replaces any edit.
+Until that is done, the replica tells peers that it is still copying. If it said that it lacks those edits, a new member would call them lost.
+
+The change broke a passing scenario, and so showed an older bug that lost confirmed edits. A replica in an image was passed over if a later image had it intact, even in a new era. So any further damage between `accept-loss` and the recovery, or even a first write to a new ledger of the archive, meant that no kept copy was made. Only a later image of the same era counts now (`RecoveredSectorsAfterLossTest.alsoIfFurtherSectorsHaveFailedInTheNewEra`).
+
+## What is left
+
+The spared history has one owner too. If the survivor restarts with recovered sectors before it has copied that history, the kept copy gets all of it, and the board reports the rest as a gap, although it can be read in the copy.
+If the survivor is itself declared lost in that time, the edits that it had not copied are dropped. We know both only from reading. The copy runs from the server's own disk, as soon as the board works.

@@ -243,6 +243,10 @@ public final class ArchiveStream {
     return declared.plus(unfound).minus(supplied);
   }
 
+  public long floor() {
+    return floor;
+  }
+
   public boolean isGone(long ordinal) {
     return ordinal <= floor;
   }

@@ -273,6 +273,25 @@ public final class HistoryCopier {
     }
 
     private void copy(Ranges.Range range) {
+      if (!history.hasSparedAfter(range.after())) {
+        askPeers(range);
+        return;
+      }
+      history.salvageFormer(
+          range.after(),
+          range.last(),
+          outcome -> {
+            if (!isCurrent()) {
+              return;
+            } else if (outcome == HistoryPage.Outcome.FOUND) {
+              onCopied();
+            } else {
+              askPeers(range);
+            }
+          });
+    }
+
+    private void askPeers(Ranges.Range range) {
       // The roster may change between two pages. The sequencer comes last, as it is the busiest.
       List<ServerId> roster = board.group().roster().servers();
       peers.retainAll(roster);

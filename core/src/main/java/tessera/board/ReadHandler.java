@@ -257,7 +257,9 @@ final class ReadHandler {
               ? history.lackAfter(after)
               : history.gapAfter(request.after(), history.jumps().ordinalOf(board.seq()));
       case MISSING ->
-          reader == Reader.PEER ? history.lackAfter(after) : BoardRefusals.stillCopying();
+          reader == Reader.PEER && !history.hasSparedAfter(history.jumps().ordinalOf(after))
+              ? history.lackAfter(after)
+              : BoardRefusals.stillCopying();
       case UNREADABLE -> BoardRefusals.overloaded("this server cannot read the history just now");
     };
   }

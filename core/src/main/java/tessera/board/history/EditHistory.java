@@ -165,6 +165,26 @@ public final class EditHistory {
     }
   }
 
+  /**
+   * Is called before a loss may give ordinals to other edits. See {@link FormerHistories#spare}.
+   */
+  public void beforeLoss() {
+    if (store.log().hasImages()
+        && store.log().format() >= Formats.SPARED_HISTORIES
+        && !stream.isBlank()
+        && upgrade == null
+        && !former.isAnySpared()
+        && stream.protect()) {
+      former.spare(
+          stream, Math.min(stream.last(), lastUnrefuted), mark -> store.openFormer(group, mark));
+    }
+  }
+
+  /** Returns whether the edit after this ordinal is missing, and can be taken from this disk. */
+  public boolean hasSparedAfter(long ordinal) {
+    return ordinal < lastUnrefuted && former.hasSpared(ordinal + 1);
+  }
+
   /** Begins the history after the {@code seq} to which the board was restored or has jumped. */
   public void startAt(long seq) {
     stream.raiseFloor(jumps.ordinalOf(seq));
@@ -202,6 +222,9 @@ public final class EditHistory {
   public void onMessagesSkipped() {
     if (group.status() == Group.Status.DIVERGED) {
       lastUnrefuted = Math.min(lastUnrefuted, lastTrusted);
+    }
+    if (group.logEra() < group.roster().era()) {
+      beforeLoss();
     }
     stream.protect();
     // A stream that has outlived its log knows better than the replica whose edits it has.
@@ -419,17 +442,17 @@ public final class EditHistory {
         last,
         outcome -> {
           if (outcome == Outcome.MISSING) {
-            salvageFormer(Ranges.of(after, Math.min(last, lastUnrefuted)), done);
+            salvageFormer(after, last, done);
           } else {
             done.accept(outcome);
           }
         });
   }
 
-  private void salvageFormer(Ranges wanted, Consumer<Outcome> done) {
+  public void salvageFormer(long after, long last, Consumer<Outcome> done) {
     former.read(
         group.roster().era(),
-        wanted,
+        Ranges.of(after, Math.min(last, lastUnrefuted)),
         entries -> {
           if (!entries.isEmpty()) {
             stream.supply(entries);

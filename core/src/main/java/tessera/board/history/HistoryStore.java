@@ -84,6 +84,12 @@ public final class HistoryStore {
     return former;
   }
 
+  /** Returns a blank stream, which later starts find among the group's former histories. */
+  ArchiveStream openFormer(Group group, long mark) {
+    Ledger ledger = new FoundHistories(log).addSpared(group.id().number(), mark);
+    return archive.open(ledger, KeptHistory.NO_OWNER);
+  }
+
   /** Erases what a crash has left of erased replicas, once all others have been opened. */
   public void onRecovered() {
     unclaimed.forEach(number -> log.ledger(Log.Namespace.HISTORY, number).erase());

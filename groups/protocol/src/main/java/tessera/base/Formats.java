@@ -157,6 +157,9 @@ public final class Formats {
   /** A board is told that an edit has no {@code at}, and can be set to require one. */
   public static final int UNDATED_EDITS = 13;
 
+  /** A survivor with bad sectors begins a new history, and spares the old one for a kept copy. */
+  public static final int SPARED_HISTORIES = 13;
+
   /** A link may send jumbo datagrams, and probes for them with padding. */
   public static final int JUMBO_DATAGRAMS = 13;
 

@@ -27,7 +27,8 @@ public final class FoundHistories {
   /**
    * A ledger whose state an image has supplied.
    *
-   * @param mark the era in which the group's replica recorded it, or the time of the copy
+   * @param mark the era in which the group's replica recorded it, or the time of the copy. It is
+   *     negative for a history that the replica has {@linkplain #addSpared spared}
    */
   public record Found(int ledger, int group, long mark) {}
 
@@ -55,11 +56,24 @@ public final class FoundHistories {
   /** Adds a history that a replica has had before its present one, unless a ledger has it. */
   public void addFormer(int group, int era, Ledger source) {
     if (hasId(source) && !ledgersById().containsKey(idIn(source))) {
-      while (log.ledger(HISTORY, nextLedger).state() != null) {
-        nextLedger++;
-      }
-      add(new Found(nextLedger, group, era), source);
+      add(new Found(freeLedger(), group, era), source);
     }
+  }
+
+  /** Lists an empty ledger, to which a replica is about to give its present history. */
+  public Ledger addSpared(int group, long mark) {
+    var found = new Found(freeLedger(), group, mark);
+    byLedger.put(found.ledger, found);
+    isUnsaved = true;
+    save();
+    return log.ledger(HISTORY, found.ledger);
+  }
+
+  private int freeLedger() {
+    while (log.ledger(HISTORY, nextLedger).state() != null) {
+      nextLedger++;
+    }
+    return nextLedger;
   }
 
   /** Gives a history to the set-aside copy with this number and time, unless it has an owner. */

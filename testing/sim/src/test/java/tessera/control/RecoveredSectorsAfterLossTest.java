@@ -6,9 +6,11 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
@@ -31,6 +33,21 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   }
 
   @Test
+  void alsoIfFurtherSectorsHaveFailedInTheNewEra() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.createBoard("north", D, E, F);
+    loseEditsToBadSectors();
+
+    fleet.crash(F);
+    fleet.server(F).disk().spoilLastWrite();
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    recoverSectors();
+
+    assertThat(keptStatesOf("north", A)).singleElement().asString().contains("berth39");
+  }
+
+  @Test
   void thatCopyHasItsWholeHistory() {
     SimulatedBoard north = beginWithAHistory();
 
@@ -44,10 +61,36 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the board has gone on with the history, which has only one owner",
-      withExceptions = Violation.class)
   void alsoIfOnlyTheLastWriteWasUnreadable() {
+    spoilTheSurvivorsLastWrite();
+
+    acceptTheLoss();
+    recoverSectors();
+
+    requireEditsInCopy(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 20, 100, 1_000})
+  void theBoardKeepsItsOwnHistoryThroughARestartWhileItCopiesThat(int millis) {
+    spoilTheSurvivorsLastWrite();
+    acceptTheLoss();
+
+    fleet.runFor(Duration.ofMillis(millis));
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    ask(new Command.Vouch(List.of(F), "north", true), A);
+    fleet.runFor(AGES);
+    requireEditsIn("north", 40);
+    recoverSectors();
+    ask(new Command.Vouch(List.of(F), "north", true), A);
+    fleet.runFor(AGES);
+
+    requireEditsIn("north", 40);
+    requireEditsInCopy(40);
+  }
+
+  private void spoilTheSurvivorsLastWrite() {
     SimulatedBoard north = beginWithAHistory();
     fleet.crash(D);
     await(() -> add("first", F) instanceof Answer.Confirmed);
@@ -55,11 +98,6 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
     fleet.runUntil(fleet.planner("ines").via(F).submit(north)::isConfirmed);
     fleet.crash(E, F);
     fleet.server(F).disk().spoilLastWrite();
-
-    acceptTheLoss();
-    recoverSectors();
-
-    requireEditsInCopy(40);
   }
 
   private SimulatedBoard beginWithAHistory() {
@@ -73,19 +111,28 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   }
 
   private void requireEditsInCopy(int count) {
-    String copy = status(A).keptCopies().get(0).board();
+    requireEditsIn(status(A).keptCopies().get(0).board(), count);
+  }
+
+  private void requireEditsIn(String board, int count) {
     for (long after = 0; after < count; after++) {
-      Answer page = ask(new Request.History(copy, after, 1), A);
+      Answer page = ask(new Request.History(board, after, 1), A);
       Violation.require(
           page instanceof Answer.Edits found && found.events().size() == 1,
-          "a kept copy has its history",
-          "after %d: %s",
+          "a board and its kept copy have their history",
+          "%s after %d: %s",
+          board,
           after,
           page);
     }
   }
 
   private void recoverSectorsAfterALoss() {
+    loseEditsToBadSectors();
+    recoverSectors();
+  }
+
+  private void loseEditsToBadSectors() {
     for (int i = 0; i < 40; i++) {
       assertThat(add("berth" + i, F)).isInstanceOf(Answer.Confirmed.class);
     }
@@ -94,7 +141,6 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
     fleet.server(F).disk().spoilContent(0.8, 1);
     acceptTheLoss();
     assertThat(stateOf("north", F)).doesNotContain("berth39");
-    recoverSectors();
   }
 
   private void acceptTheLoss() {

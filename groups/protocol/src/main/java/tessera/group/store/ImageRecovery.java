@@ -66,7 +66,8 @@ public final class ImageRecovery {
       var replicas = new ImagedReplicas(log, source, isLastLook, copies, histories);
       for (int number : source.ledgers(Log.Namespace.GROUP)) {
         var id = new GroupId(number);
-        if (hasIntact(image, id) && later.stream().noneMatch(other -> hasIntact(other, id))) {
+        if (hasIntact(image, id)
+            && later.stream().noneMatch(other -> supersedes(other, source, id))) {
           replicas.takeBack(
               id,
               IntStream.range(0, later.size())
@@ -87,6 +88,14 @@ public final class ImageRecovery {
 
   private static boolean hasIntact(LogImage image, GroupId id) {
     return image.log() != null && ImagedReplicas.isIntact(id, image.log());
+  }
+
+  /** A replica that is intact only by an accepted loss has not made up for what it had lacked. */
+  private static boolean supersedes(LogImage later, Log earlier, GroupId id) {
+    SegmentedLog log = later.log();
+    return log != null
+        && ImagedReplicas.isIntact(id, log)
+        && ImagedReplicas.isOfSameChain(id, log, earlier);
   }
 
   /** Returns whether an image has all that a replica has logged since an earlier one. */

@@ -53,9 +53,18 @@ final class ImagedReplicas {
     return stateIn(source).filter(then -> then.trust() != LogTrust.NONE).isPresent();
   }
 
+  /** Returns whether no loss was accepted between two images, which both have the replica. */
+  static boolean isOfSameChain(GroupId id, Log later, Log earlier) {
+    return rosterIn(later, id).isOfSameChain(rosterIn(earlier, id));
+  }
+
+  private static Roster rosterIn(Log image, GroupId id) {
+    return HardState.rosterIn(image.ledger(Log.Namespace.GROUP, id.number())).orElseThrow();
+  }
+
   /**
-   * Takes back a replica that is intact in the image and in no later one, unless its group has made
-   * up for it. If it cannot vote again, its entries become a kept copy.
+   * Takes back a replica that is intact in the image and in no later one of its era, unless its
+   * group has made up for it. If it cannot vote again, its entries become a kept copy.
    *
    * @param isLatest whether the later images show that it has not been intact in between either
    */
