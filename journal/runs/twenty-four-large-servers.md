@@ -1,0 +1,30 @@
+# 24 servers of eight cores
+
+**The question, written before the run.** Harborline would buy fewer and larger servers than 800 of one core. Do 24 servers of eight cores, with TLS, carry the peak with a short wait, does a failure at the peak stay short, and at what rate do they saturate, and on what?
+One machine cannot give each server its own disk and spare cores.
+
+**The machines could not answer it.** They carried 150,000 edits a second with no wrong answer, but their tunnels and hosts decided the waits. The run did show two failures that last far too long.
+
+The code was `d3a0c634`, before the front log. 24 servers and 20 load machines had eight cores each, at an MTU of 9,000. Each column is one run.
+
+| in the calm | 5 lanes, the default | 2 lanes |
+| --- | ---: | ---: |
+| p50 and p99 of quiet boards, ms | 60; 547 | 65; 1,409 |
+| time that the hypervisor withheld: mean and worst server | 16%, 58% | 20%, 51% |
+| cores that a server used; µs an edit | 2.9; 475 | 2.3; 371 |
+| datagrams an edit | 2.7 | 1.6 |
+| cores' worth of time in which lanes had work, and waited for a core | 2.1 | 0.3 |
+| a typical edit's wait for its own disk; then for another member, ms | 7.5; 23 | 6.7; 17 |
+
+All of a machine's traffic passes through one thread of the tunnel, at about 20,000 packets a second each way. A TCP handshake between two servers, which involves no thread of Tessera, took 9 to 11 ms under that load, and 1.3 to 1.9 ms without it.
+We first blamed the lanes, since 120 of them have little to batch for each other. Two lanes did save 40% of the datagrams and a fifth of the processor time, but the wait stayed. We did not raise the load further, since that would have measured the tunnel.
+
+| fault, with 5 lanes | must hold | longest wait |
+| --- | ---: | ---: |
+| the calm itself | | 8.6 s |
+| one server loses power; it returns | 1 s | 1.8; 10 s |
+| one server's link is cut to 5 Mbit/s for 15 s | 3 s | 23 s |
+| a zone is cut off for 20 s, from the clients too | 5 s | 41 s |
+
+**A limping server turns a lost zone into an outage.** The server that had lost 58% of its time to the hypervisor was suspected 408 times during the cut. Before that, its boards had simply passed it by. Without the zone they needed it, so up to a tenth of a server's boards had no majority.
+Moves spread the harm: after 20 s one board in seven was in doubt, and the number was still growing. The other boards went on, with a p50 of about 100 ms.
