@@ -28,6 +28,7 @@
 - [Recovering on one core: a zone that returns, and a loss of power](one-core-recovery.md)
 - [Three permanent stalls that random seeds found](three-permanent-stalls.md)
 - [Torture runs up to `cc0d66a2`, with 49 checks](torture-runs-with-49-checks.md)
+- [24 servers of eight cores](twenty-four-large-servers.md)
 - [Two seeds that blamed the system wrongly](two-false-alarms.md)
 - [A slow machine that rejoins late, and a deaf server](two-unexplained-waits.md)
 - [Nine servers with one lane, and under other loads](variants-of-the-nine-servers.md)
