@@ -30,10 +30,13 @@ public final class Walkthrough {
     Edit edit = removal(BEYOND_32_BITS);
     Long seq = insist(() -> api.edit(edit)).getSeqs().get(BOARD);
     expect(seq, 1L);
-    expect(insist(() -> api.readBoard(BOARD, seq, null, null, null)).getSeq(), seq);
+    expect(insist(() -> api.readBoard(BOARD, seq, null, null, null, null, null, null)).getSeq(), seq);
+    expect(insist(() -> api.readBoard(BOARD, null, null, null, null, 0L, null, null)).getSeq(), 0L);
+    var sides = new DiffSides().from(new DiffSide().board(BOARD));
+    expect(insist(() -> api.diff(sides.to(new DiffSide().board(BOARD).seq(0L)), null)).getFromSeq(), seq);
     var boards = new ReadBoardsRequest().boards(List.of(BOARD));
     expect(insist(() -> api.readBoards(boards)).getBoards().get(BOARD).getState(), Map.of());
-    EditEvent event = insist(() -> api.readHistory(BOARD, 0L, null, 10L, null)).getEvents().get(0);
+    EditEvent event = insist(() -> api.readHistory(BOARD, 0L, null, 10L, null, null, null, null, null)).getEvents().get(0);
     expect(event.getN(), BEYOND_32_BITS);
     expect(event.getOps(), edit.getBoards().get(BOARD));
 

@@ -20,6 +20,7 @@ import "./styles/base.css";
 import "./styles/shell.css";
 import "./styles/plan.css";
 import "./styles/chart.css";
+import "./styles/past.css";
 import "./styles/fleet.css";
 
 /** A link must not change the name on the edits of a planner who is signed in at the provider. */

@@ -26,7 +26,7 @@ import { Overview } from "./Overview.tsx";
 import { Peers } from "./Peers.tsx";
 import { duration, type Zone, zoneOf } from "./time.ts";
 
-const GUTTER_WIDTH = 76;
+export const GUTTER_WIDTH = 76;
 
 /** One board's berths and cranes against time. */
 export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
@@ -170,7 +170,7 @@ interface Placed {
 }
 
 /** A preview of a call at its proposed position. */
-function Ghost({
+export function Ghost({
   call,
   kind,
   caption,

@@ -1,8 +1,9 @@
 import { type Amendment, changesBetween } from "@tessera/client/berth-plan";
 import { useView } from "@tessera/client/react";
-import { ArrowRightLeft, SearchX, Trash2, X } from "lucide-react";
+import { ArrowRightLeft, History, SearchX, Trash2, X } from "lucide-react";
 import { type FormEvent, useEffect, useMemo, useRef, useSyncExternalStore } from "react";
 import { duration, zoneOf } from "../chart/time.ts";
+import { LastChange } from "../past/LastChange.tsx";
 import { titleOf } from "../shell/directory.ts";
 import { EmptyState, IconButton } from "../shell/widgets.tsx";
 import { Clashes } from "./Clashes.tsx";
@@ -21,6 +22,8 @@ interface Props {
   readonly board: PlanBoard;
   readonly selection: Selection;
   readonly editor: Editor;
+  /** Shows the history of this call alone. */
+  onHistory(call: { id: string; name: string }): void;
 }
 
 /** Whether the call has left for a board that is open, which will show it in a moment. */
@@ -29,7 +32,7 @@ function isUnderWay({ removal }: Draft, { boards }: Editor): boolean {
 }
 
 /** Books a call, or amends one. What is typed shows on the chart before it is saved. */
-export function CallForm({ board, selection, editor }: Props) {
+export function CallForm({ board, selection, editor, onHistory }: Props) {
   const { drafts, setPreview } = editor;
   const view = useView(board);
   const stored = view.state.calls.get(selection.id);
@@ -162,8 +165,16 @@ export function CallForm({ board, selection, editor }: Props) {
             {titleOf(board.id)}
             {stored &&
               (stored.version < 0 ? " · pending" : ` · confirmed in edit ${stored.version}`)}
+            {stored && <LastChange board={board} call={stored} />}
           </small>
         </div>
+        {stored && (
+          <IconButton
+            icon={History}
+            label="Edits of this call"
+            onClick={() => onHistory({ id: stored.id, name: nameOf(stored) })}
+          />
+        )}
         <IconButton icon={X} label="Close" onClick={close} />
       </header>
       <div className="clashes" aria-live="polite">

@@ -1,9 +1,11 @@
 import { type Applied, authorOf } from "@tessera/client";
 import type { PlanOp } from "@tessera/client/berth-plan";
 import { useHistoryState } from "@tessera/client/react";
-import { History as HistoryIcon, Unplug, X } from "lucide-react";
+import { CalendarClock, History as HistoryIcon, Unplug, X } from "lucide-react";
 import { memo, useCallback, useState } from "react";
 import { zoneOf } from "../chart/time.ts";
+import { useEarlierPage, useEditsOfCall } from "../past/edits.ts";
+import type { Visit } from "../past/PastPlan.tsx";
 import { titleOf } from "../shell/directory.ts";
 import { useLatest, useThrottled } from "../shell/hooks.ts";
 import { Avatar, EmptyState, IconButton } from "../shell/widgets.tsx";
@@ -15,19 +17,32 @@ const USUAL_EDITS = 25;
 const MAX_EDITS = 200;
 const MAX_NAMES = 20_000;
 
-/** Who did what, newest first. */
+/** Who did what and when, newest first: on the whole board, or to one call. */
 export function History({
   board,
   editor,
+  call,
+  onAllCalls,
+  onVisit,
   onClose,
 }: {
   board: PlanBoard;
   editor: Editor;
+  call: { readonly id: string; readonly name: string } | undefined;
+  onAllCalls(): void;
+  onVisit(visit: Visit): void;
   onClose(): void;
 }) {
   const [count, setCount] = useState(USUAL_EDITS);
+  const live = useHistoryState(board, count);
+  const { page, turnToBefore, turnBack } = useEarlierPage(board);
+  const ofCall = useEditsOfCall(board, call?.id);
   // Nobody reads a list that changes sixty times a second.
-  const { edits, status } = useThrottled(useHistoryState(board, count), 250);
+  const calm = useThrottled(live, 250);
+  const { edits, status } = ofCall ?? page ?? calm;
+  const oldest = edits.at(-1)?.seq ?? 0;
+  const showEarlier = () =>
+    page || count === MAX_EDITS ? turnToBefore(oldest) : setCount(MAX_EDITS);
   const latest = useLatest(editor);
   const show = useCallback(
     (id: string) => {
@@ -47,6 +62,17 @@ export function History({
         </div>
         <IconButton icon={X} label="Close the history" onClick={onClose} />
       </header>
+      {call ? (
+        <button type="button" className="button history-turn" onClick={onAllCalls}>
+          Only {call.name}. Show all calls
+        </button>
+      ) : (
+        page && (
+          <button type="button" className="button history-turn" onClick={turnBack}>
+            Show later edits
+          </button>
+        )
+      )}
       {edits.length === 0 && status === "unreadable" ? (
         <EmptyState icon={Unplug} title="The history can’t be read now" />
       ) : edits.length === 0 ? (
@@ -55,13 +81,13 @@ export function History({
           title={status === "loading" ? "Reading the history…" : "No edits to show"}
         />
       ) : (
-        <div className="history">
-          <Entries board={board} edits={edits} onShow={show} />
+        <div className="history" key={page?.edits[0]?.seq}>
+          <Entries board={board} edits={edits} onShow={show} onVisit={onVisit} />
           {status === "unreadable" && (
             <p className="notice warn">Earlier edits can’t be read now.</p>
           )}
-          {edits.length === count && count < MAX_EDITS && (
-            <button type="button" className="button" onClick={() => setCount(MAX_EDITS)}>
+          {!call && edits.length === (page ? MAX_EDITS : count) && oldest > 1 && (
+            <button type="button" className="button" onClick={showEarlier}>
               Show earlier edits
             </button>
           )}
@@ -106,19 +132,22 @@ interface EntriesProps {
   readonly board: PlanBoard;
   readonly edits: readonly Applied<PlanOp>[];
   onShow(call: string): void;
+  onVisit(visit: Visit): void;
 }
 
-const Entries = memo(function Entries({ board, edits, onShow }: EntriesProps) {
+const Entries = memo(function Entries({ board, edits, onShow, onVisit }: EntriesProps) {
   const names = namesFor(board, edits);
+  const zone = zoneOf(board.current().state);
   return (
     <ol>
-      {edits.map(({ seq, client, subject, ops, with: others }) => {
+      {edits.map((edit) => {
+        const { seq, time, client, subject, ops, with: others } = edit;
         const author = authorOf({ client, subject });
         const { verb, what, detail } = describeEdit(
           ops,
           others,
           (id) => formerName(edits, seq, id) ?? names.get(id) ?? `call ${id}`,
-          zoneOf(board.current().state),
+          zone,
         );
         return (
           <li key={seq}>
@@ -127,9 +156,17 @@ const Entries = memo(function Entries({ board, edits, onShow }: EntriesProps) {
               <span>
                 <b>{author}</b> {verb} <b>{what}</b>
                 <small>{detail}</small>
+                {time !== undefined && (
+                  <time dateTime={new Date(time).toJSON()}>{zone.moment(time / 1000)}</time>
+                )}
               </span>
               <code>{seq}</code>
             </button>
+            <IconButton
+              icon={CalendarClock}
+              label={`See the plan after edit ${seq}`}
+              onClick={() => onVisit({ board: board.id, moment: { seq }, edit })}
+            />
           </li>
         );
       })}

@@ -3,6 +3,7 @@ import { useUnanswered } from "@tessera/client/react";
 import {
   CircleAlert,
   Columns2,
+  FileStack,
   History as HistoryIcon,
   Plus,
   Redo2,
@@ -12,10 +13,12 @@ import {
   ZoomIn,
   ZoomOut,
 } from "lucide-react";
-import { useEffect, useState } from "react";
+import { useCallback, useEffect, useState } from "react";
 import { Hatch } from "../chart/Backdrop.tsx";
 import { panned, timeAt, zoomed } from "../chart/geometry.ts";
 import { HOUR } from "../chart/time.ts";
+import { type Opened, PastDialogs } from "../past/PastDialogs.tsx";
+import type { Visit } from "../past/PastPlan.tsx";
 import { useShortcuts } from "../shell/hooks.ts";
 import { go, type Route } from "../shell/route.ts";
 import type { Session } from "../shell/session.ts";
@@ -75,6 +78,9 @@ function Desk({
   const unanswered = useUnanswered();
   const [activeId, setActiveId] = useState<string>();
   const [historyWanted, setHistoryWanted] = useState<boolean>();
+  const [historyOf, setHistoryOf] = useState<{ board: string; id: string; name: string }>();
+  const [opened, setOpened] = useState<Opened>();
+  const visit = useCallback((visit: Visit) => setOpened({ visit }), []);
   const [finding, setFinding] = useState(false);
   const active = boards.find((board) => board.id === activeId) ?? boards[0];
   const selected = boards.find((board) => board.id === editor.selection?.board);
@@ -95,6 +101,7 @@ function Desk({
   }
 
   function toggleHistory() {
+    setHistoryOf(undefined);
     setHistoryWanted(selected !== undefined || !showsHistory);
     if (selected === undefined) return;
     setActiveId(selected.id);
@@ -165,6 +172,12 @@ function Desk({
         >
           <HistoryIcon size={15} /> History
         </button>
+        <IconButton
+          icon={FileStack}
+          label="Past plans, import, export and copies"
+          disabled={!active}
+          onClick={() => active && setOpened({ tools: active })}
+        />
       </div>
 
       <div className="panes">
@@ -191,15 +204,28 @@ function Desk({
             board={selected}
             selection={editor.selection}
             editor={editor}
+            onHistory={(call) => {
+              toggleHistory();
+              setHistoryOf({ board: selected.id, ...call });
+            }}
           />
         ) : (
           showsHistory &&
           active && (
-            <History key={active.id} board={active} editor={editor} onClose={toggleHistory} />
+            <History
+              key={active.id}
+              board={active}
+              editor={editor}
+              call={historyOf?.board === active.id ? historyOf : undefined}
+              onAllCalls={() => setHistoryOf(undefined)}
+              onVisit={visit}
+              onClose={toggleHistory}
+            />
           )
         )}
       </div>
 
+      {opened && <PastDialogs {...{ opened, session }} view={editor.view} onOpen={setOpened} />}
       {finding && <VesselSearch editor={editor} onClose={() => setFinding(false)} />}
     </main>
   );

@@ -50,6 +50,25 @@ export interface Client {
   /** Calls the listener with each edit's outcome. Returns a function that unsubscribes. */
   onOutcome(listener: (edit: Edit, outcome: Outcome) => void): () => void;
 
+  /**
+   * Reads a board as it was at a `seq`, or after its last edit up to a time. It rejects with a
+   * `TesseraError`, as `gone` if that state is not kept. `model.load(state).state()` gives the
+   * state in the form that a view has.
+   */
+  readAt(board: string, moment: Moment): Promise<PastState>;
+
+  /** Reads a berth plan's calls as a table, which `diff` takes back. */
+  readCsv(board: string, moment?: Moment): Promise<string>;
+
+  /** A page of the edits that pass a filter. It may have none, and yet not be the last. */
+  findEdits<Op>(board: string, filter: HistoryFilter): Promise<HistoryPage<Op>>;
+
+  /** Computes the edits that lead from a board's state to another state. It changes nothing. */
+  diff<Op>(from: BoardSide, to: DiffSide): Promise<Diff<Op>>;
+
+  /** Puts a board back in one edit, which is neither shown early nor stored. It never rejects. */
+  revert(board: string, revert: Revert): Promise<Outcome>;
+
   /** Sends an authenticated GET or PUT of the HTTP API to whichever server answers. */
   fetch(path: string, init?: RequestInit): Promise<Response>;
 
@@ -162,6 +181,61 @@ export interface Retention {
   readonly retainDays: number;
   /** The oldest edit that the answering replica keeps, or the next if it keeps none. */
   readonly oldestSeq: number;
+  /** The oldest state that `readAt` can give, if the server says. */
+  readonly oldestStateSeq?: number;
+}
+
+/** `asOf` is in Unix milliseconds. */
+export type Moment = { readonly seq: number } | { readonly asOf: number };
+
+export interface PastState {
+  readonly board: string;
+  readonly app: string;
+  readonly seq: number;
+  readonly hash: string;
+  /** That of the edit which led to it, or 0 if none is known. */
+  readonly time: number;
+  readonly state: unknown;
+}
+
+/** An edit must meet every condition. Times are Unix milliseconds, and count as within. */
+export interface HistoryFilter {
+  readonly since?: number | undefined;
+  readonly until?: number | undefined;
+  readonly subject?: string | undefined;
+  /** A call's id, or a JSON pointer. */
+  readonly item?: string | undefined;
+  readonly after?: number | undefined;
+  readonly limit?: number | undefined;
+}
+
+export interface HistoryPage<Op> {
+  readonly events: readonly Applied<Op>[];
+  /** The `after` of the next page, if there is one. */
+  readonly next?: number;
+}
+
+/** A board as it is now, or as it was. */
+export interface BoardSide {
+  readonly board: string;
+  readonly seq?: number;
+  readonly asOf?: number;
+}
+
+export type DiffSide = BoardSide | { readonly state: unknown } | { readonly csv: string };
+
+export interface Diff<Op> {
+  readonly fromSeq: number;
+  /** Each is one edit's operations. There are several only if one edit cannot hold them. */
+  readonly steps: readonly (readonly Op[])[];
+}
+
+export interface Revert {
+  readonly toSeq: number;
+  /** The edit is rejected as `changed` unless the board is at this `seq`. */
+  readonly ifSeq: number;
+  /** Goes on although a move, or over 100,000 edits, lie between. */
+  readonly force?: boolean;
 }
 
 /** An edit in a board's history. */
@@ -192,6 +266,8 @@ export interface Peer<Data = unknown> {
 export interface Part {
   readonly board: string;
   readonly ops: readonly unknown[];
+  /** In an edit of one board: it is rejected as `changed` unless the board is at this `seq`. */
+  readonly ifSeq?: number;
 }
 
 export interface Edit {

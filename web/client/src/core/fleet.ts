@@ -255,15 +255,16 @@ export class Fleet implements LinkOwner, Home {
   }
 
   /** A request whose token is turned down has had no effect, so it is repeated with a new one. */
-  async fetch(path: string, init: RequestInit = {}): Promise<Response> {
+  /** @param onDoubt is called for each attempt that may have had an effect, and has been repeated */
+  async fetch(path: string, init: RequestInit = {}, onDoubt = () => {}): Promise<Response> {
     const { token } = this.#credentials;
-    const response = await this.#fetchFromAny(path, init);
+    const response = await this.#fetchFromAny(path, init, onDoubt);
     if (response.status !== 401 || !(await this.#credentials.replace(token))) return response;
     void response.body?.cancel();
-    return this.#fetchFromAny(path, init);
+    return this.#fetchFromAny(path, init, onDoubt);
   }
 
-  async #fetchFromAny(path: string, init: RequestInit): Promise<Response> {
+  async #fetchFromAny(path: string, init: RequestInit, onDoubt: () => void): Promise<Response> {
     const untried = this.#known();
     for (let attempt = 1; ; attempt++) {
       const target = this.#best(untried);
@@ -276,7 +277,9 @@ export class Fleet implements LinkOwner, Home {
         const url = target.server.url + path;
         const response = await this.environment.fetch(url, { ...init, headers, signal });
         if (isLast || response.status < 503) return response;
+        if (response.status !== 503) onDoubt();
       } catch (error) {
+        onDoubt();
         if (isLast || init.signal?.aborted) throw error;
       }
     }

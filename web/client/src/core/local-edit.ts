@@ -213,7 +213,7 @@ export class LocalEdit implements Edit {
         if (this.seqs.size === this.parts.length) dependent.undoes = undefined;
       }
       dependent.parts = dependent.parts.map((part) => ({
-        board: part.board,
+        ...part,
         ops: withVersions(part.ops, (id) =>
           id === this.id ? this.seqs.get(part.board) : undefined,
         ),

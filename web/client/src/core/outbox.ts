@@ -176,9 +176,9 @@ export class Outbox implements Names {
       void edit.outcome.then(() => this.#owner.onOutcome(edit, early));
       return edit;
     }
-    edit.parts = edit.parts.map(({ board, ops }) => ({
-      board,
-      ops: this.withVersions(board, ops),
+    edit.parts = edit.parts.map((part) => ({
+      ...part,
+      ops: this.withVersions(part.board, part.ops),
     }));
     this.#owner.anchor(edit);
     if (key !== undefined) {
@@ -354,9 +354,9 @@ export class Outbox implements Names {
       !edit.awaited().every(nOf)
     )
       return undefined;
-    return edit.parts.map(({ board, ops }) => ({
-      board,
-      ops: withVersions(ops, (id) => -nOf(id)),
+    return edit.parts.map((part) => ({
+      ...part,
+      ops: withVersions(part.ops, (id) => -nOf(id)),
     }));
   }
 

@@ -7,6 +7,7 @@ import { LiveBoard } from "./live-board.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import type { Model } from "./model.ts";
 import { Outbox, type Relations } from "./outbox.ts";
+import { Past } from "./past.ts";
 import { excludeStrangers } from "./premises.ts";
 import { tellEach } from "./signal.ts";
 import { NO_STORE, type Store } from "./store.ts";
@@ -45,8 +46,14 @@ export class Session implements Client {
   readonly subject: string;
   readonly connection: Client["connection"];
   readonly unanswered: Client["unanswered"];
+  readonly readAt: Client["readAt"] = (board, moment) => this.#past.readAt(board, moment);
+  readonly readCsv: Client["readCsv"] = (board, moment) => this.#past.readCsv(board, moment);
+  readonly findEdits: Client["findEdits"] = (board, filter) => this.#past.findEdits(board, filter);
+  readonly diff: Client["diff"] = (from, to) => this.#past.diff(from, to);
+  readonly revert: Client["revert"] = (board, revert) => this.#past.revert(board, revert);
 
   readonly #fleet: Fleet;
+  readonly #past: Past;
   readonly #store: Store;
   readonly #outbox: Outbox;
   readonly #leftovers: Leftovers;
@@ -76,6 +83,7 @@ export class Session implements Client {
   private constructor(fleet: Fleet, store: Store, credentials: Credentials) {
     this.subject = credentials.subject;
     this.#fleet = fleet;
+    this.#past = new Past(fleet);
     this.#store = store;
     const onOutcome = (edit: Edit, outcome: Outcome) =>
       tellEach(fleet.environment, this.#listeners, edit, outcome);
@@ -268,7 +276,8 @@ export class Session implements Client {
   async #retention(board: string): Promise<Retention> {
     const answer = await this.#fleet.askWithRetries<Retention>(board, { type: "retention", board });
     if (answer.status !== "ok") throw new TesseraError(answer);
-    return { retainDays: answer.retainDays, oldestSeq: answer.oldestSeq };
+    const { retainDays, oldestSeq, oldestStateSeq } = answer;
+    return { retainDays, oldestSeq, ...(oldestStateSeq !== undefined && { oldestStateSeq }) };
   }
 }
 

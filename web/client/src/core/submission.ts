@@ -81,6 +81,7 @@ export async function attempt(
     settled,
     sentIn: names.latestEraOf(edit.decider),
     follows,
+    ifSeq: parts.find((part) => part.ifSeq !== undefined)?.ifSeq,
     retries: earlier,
     era: eraField(edit.eras, edit.boards),
     timeoutMs: ATTEMPT_MILLIS,

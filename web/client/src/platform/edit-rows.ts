@@ -95,9 +95,9 @@ export function merged(rows: readonly Row[], nextId: (former: number) => number)
         ids.set(`${row.shelf} ${former}`, id);
         return id;
       };
-      const parts = row.parts.map(({ board, ops }) => ({
-        board,
-        ops: withVersions(ops, (id) => -idOf(id)),
+      const parts = row.parts.map((part) => ({
+        ...part,
+        ops: withVersions(part.ops, (id) => -idOf(id)),
       }));
       const undoes = row.undoes === undefined ? undefined : idOf(row.undoes);
       const [needs, unseen] = [row.needs?.map(idOf), row.unseen?.map(idOf)];

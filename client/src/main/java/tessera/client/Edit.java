@@ -13,12 +13,19 @@ public final class Edit {
   private final List<String> boards;
   private final String members;
 
-  private Edit(List<String> boards, String members) {
+  /** The field {@code ifSeq} with its comma, or empty. */
+  private final String guard;
+
+  private Edit(List<String> boards, String members, String guard) {
+    if (boards.size() > 1 && !guard.isEmpty()) {
+      throw new IllegalArgumentException("only an edit of one board can have ifSeq");
+    }
     if (boards.size() > MAX_BOARDS || members.length() > MAX_CHARS) {
       throw new IllegalArgumentException("an edit takes up to 8 boards and 256 KiB");
     }
     this.boards = boards;
     this.members = members;
+    this.guard = guard;
   }
 
   /**
@@ -27,7 +34,7 @@ public final class Edit {
    * @param opsJson a JSON array of the operations of the board's application
    */
   public static Edit on(String board, String opsJson) {
-    return new Edit(List.of(board), member(board, opsJson));
+    return new Edit(List.of(board), member(board, opsJson), "");
   }
 
   /** This edit, with operations on one more board. */
@@ -36,7 +43,21 @@ public final class Edit {
       throw new IllegalArgumentException("an edit names each board once: " + board);
     }
     List<String> all = Stream.concat(boards.stream(), Stream.of(board)).sorted().toList();
-    return new Edit(all, members + ',' + member(board, opsJson));
+    return new Edit(all, members + ',' + member(board, opsJson), guard);
+  }
+
+  /**
+   * This edit of one board, rejected as {@code changed} unless the board is at that {@code seq}.
+   */
+  public Edit ifSeq(long seq) {
+    if (seq < 0) {
+      throw new IllegalArgumentException("a seq is 0 or more");
+    }
+    return new Edit(boards, members, ",\"ifSeq\":" + seq);
+  }
+
+  String guard() {
+    return guard;
   }
 
   /**

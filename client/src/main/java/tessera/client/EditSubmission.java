@@ -259,6 +259,7 @@ final class EditSubmission extends RetryingRequest {
         + edits.numbering.settled(boards())
         + (follows == 0 ? "" : ",\"follows\":" + follows)
         + (earlierTries.isEmpty() ? "" : retriesField())
+        + edit.guard()
         + eraField()
         + ",\"sentIn\":\""
         + edits.eraOf(decider())

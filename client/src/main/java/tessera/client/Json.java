@@ -33,14 +33,19 @@ final class Json {
 
   /** Returns {@code json} if it is exactly one array or object, as {@code opening} says. */
   static String checked(String json, char opening) {
+    if (!json.stripLeading().startsWith(String.valueOf(opening))) {
+      throw new IllegalArgumentException("expected one JSON value from " + opening);
+    }
+    return checked(json);
+  }
+
+  /** Returns {@code json} if it is exactly one value. */
+  static String checked(String json) {
     if (hasLoneSurrogate(json)) {
       throw new IllegalArgumentException("the JSON has half of a surrogate pair");
     }
     byte[] bytes = json.getBytes(UTF_8);
     var in = new JsonReader(bytes, 0, bytes.length);
-    if (in.peek() != opening) {
-      throw new IllegalArgumentException("expected one JSON value from " + opening);
-    }
     in.skip();
     in.expectEnd();
     return json;

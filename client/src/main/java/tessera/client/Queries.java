@@ -129,7 +129,9 @@ final class Queries {
 
   CompletableFuture<Retention> retention(String board, String method, String body) {
     return http(board, method, "/v1/boards/" + board + "/retention", body)
-        .thenApply(answer -> new Retention((int) answer.retainDays, answer.oldestSeq));
+        .thenApply(
+            answer ->
+                new Retention((int) answer.retainDays, answer.oldestSeq, answer.oldestStateSeq));
   }
 
   CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
@@ -170,8 +172,7 @@ final class Queries {
             });
   }
 
-  private CompletableFuture<ServerMessage> http(
-      String board, String method, String path, String body) {
+  CompletableFuture<ServerMessage> http(String board, String method, String path, String body) {
     return Query.askByHttp(
         persistence, pool, board, board, (to, ref) -> to.http(ref, method, path, body));
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import tessera.client.wire.JsonReader;
 
@@ -31,6 +32,7 @@ final class ServerMessage {
   long appliedN;
 
   String board = "";
+  String app = "";
   long seq;
   String era = "";
   String hash = "";
@@ -47,6 +49,11 @@ final class ServerMessage {
 
   long retainDays;
   long oldestSeq;
+  long oldestStateSeq = -1;
+
+  long nextSeq = -1;
+  long fromSeq;
+  List<String> steps = List.of();
 
   String name = "";
   String url = "";
@@ -136,6 +143,11 @@ final class ServerMessage {
       case "members" -> members = strings(in);
       case "retainDays" -> retainDays = in.integer();
       case "oldestSeq" -> oldestSeq = in.integer();
+      case "oldestStateSeq" -> oldestStateSeq = in.integer();
+      case "next" -> readNext(in);
+      case "fromSeq" -> fromSeq = in.integer();
+      case "steps" -> steps = listOf(in, JsonReader::verbatim);
+      case "app" -> app = in.string();
       case "name" -> name = in.string();
       case "url" -> url = in.string();
       case "events", "servers" -> parts = objects(in);
@@ -176,11 +188,24 @@ final class ServerMessage {
     return boards;
   }
 
+  /** A history goes on after a number, and a list of boards after a name. */
+  private void readNext(JsonReader in) {
+    if (in.peek() == '"') {
+      in.skip();
+    } else {
+      nextSeq = in.integer();
+    }
+  }
+
   private static List<String> strings(JsonReader in) {
+    return listOf(in, JsonReader::string);
+  }
+
+  private static List<String> listOf(JsonReader in, Function<JsonReader, String> item) {
     var strings = new ArrayList<String>();
     in.open('[');
     while (in.hasNext(']')) {
-      strings.add(in.string());
+      strings.add(item.apply(in));
     }
     return List.copyOf(strings);
   }

@@ -1,5 +1,6 @@
 package tessera.client;
 
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class Session implements AutoCloseable {
   private final Consumer<Session> onClose;
   private final SeenSeqs seen = new SeenSeqs();
   private final Queries queries;
+  private final PastQueries past;
   private final EditQueue edits;
   private final Map<String, Subscription> watches = new HashMap<>();
   private final AtomicInteger open = new AtomicInteger();
@@ -49,6 +51,7 @@ public final class Session implements AutoCloseable {
     this.pool = pool;
     this.onClose = onClose;
     this.queries = new Queries(pool, seen);
+    this.past = new PastQueries(id, pool, queries);
     this.edits = new EditQueue(id, pool, queries, seen);
   }
 
@@ -166,6 +169,50 @@ public final class Session implements AutoCloseable {
   public CompletableFuture<List<Event.Applied>> history(String board, long after, int limit) {
     Json.boardId(board);
     return query(() -> queries.history(board, after, limit));
+  }
+
+  /** Gives a page of the edits that pass a filter. */
+  public CompletableFuture<HistoryFilter.Page> history(String board, HistoryFilter filter) {
+    Json.boardId(board);
+    return query(() -> past.history(board, filter));
+  }
+
+  /** Reads the board as it was at a {@code seq}. It fails as {@code gone} if that is not kept. */
+  public CompletableFuture<PastState> readAt(String board, long seq) {
+    Json.boardId(board);
+    return query(() -> past.readAt(board, "seq=" + seq));
+  }
+
+  /** Reads the board as it was after its last edit up to this time. */
+  public CompletableFuture<PastState> readAt(String board, Instant time) {
+    Json.boardId(board);
+    return query(() -> past.readAt(board, "asOf=" + time.toEpochMilli()));
+  }
+
+  /** Reads a berth plan's calls as a table, which {@link Diff.Side#ofCsv} takes back. */
+  public CompletableFuture<String> readCsv(String board) {
+    Json.boardId(board);
+    return query(() -> past.readCsv(board));
+  }
+
+  /** Computes the edits that lead from a board's state to another state. It changes nothing. */
+  public CompletableFuture<Diff> diff(Diff.Side from, Diff.Side to) {
+    if (from.board().isEmpty()) {
+      throw new IllegalArgumentException("a diff begins at a board");
+    }
+    return query(() -> past.diff(from, to));
+  }
+
+  /**
+   * Puts a board back as it was at {@code toSeq}, in one edit that is rejected as {@code changed}
+   * unless the board is at {@code ifSeq}. That edit is not among the session's ordered ones, and
+   * has an id of its own.
+   *
+   * @param force whether to go on although a move, or over 100,000 edits, lie between
+   */
+  public CompletableFuture<Outcome> revert(String board, long toSeq, long ifSeq, boolean force) {
+    Json.boardId(board);
+    return query(() -> past.revert(board, toSeq, ifSeq, force));
   }
 
   /** Tells for how long the board's history is kept, and where it begins. */

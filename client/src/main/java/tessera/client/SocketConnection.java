@@ -122,6 +122,12 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private static ServerMessage answerIn(HttpResponse<String> response) {
+    if (response.statusCode() == 200
+        && response.headers().firstValue("Content-Type").orElse("").startsWith("text/csv")) {
+      var table = new ServerMessage();
+      table.state = response.body();
+      return table;
+    }
     var answers = new ArrayList<ServerMessage>();
     ServerMessage.parse(response.body(), answers::add);
     ServerMessage answer = answers.get(0);

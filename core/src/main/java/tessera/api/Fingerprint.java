@@ -51,6 +51,11 @@ public final class Fingerprint {
     return new Fingerprint(opsJson, false).part(board);
   }
 
+  /** Returns what stands for the board's name in the hash of an edit with this guard. */
+  public static String scopeOf(String board, long ifSeq) {
+    return ifSeq == Request.Part.ANY_SEQ ? board : board + "@" + ifSeq;
+  }
+
   /** Does the same as if every operation's {@code ifVersion} had one and the same value. */
   public static long ofPartWithoutVersions(String board, byte[] opsJson) {
     return new Fingerprint(opsJson, true).part(board);

@@ -30,10 +30,14 @@ public sealed interface Request
    *
    * @param fingerprint it is computed once, by the thread that reads the client's request
    * @param seen what the client had seen of the board when it chose the versions that it names
+   * @param ifSeq the {@code seq} that the board must have, or {@link #ANY_SEQ}. Only an edit of one
+   *     board has one
    */
-  record Part(String board, byte[] opsJson, long fingerprint, @Nullable EraMark seen) {
+  record Part(String board, byte[] opsJson, long fingerprint, @Nullable EraMark seen, long ifSeq) {
+    public static final long ANY_SEQ = -1;
+
     public Part(String board, byte[] opsJson, long fingerprint) {
-      this(board, opsJson, fingerprint, null);
+      this(board, opsJson, fingerprint, null, ANY_SEQ);
     }
 
     public Part(String board, byte[] opsJson) {
@@ -41,7 +45,13 @@ public sealed interface Request
     }
 
     public Part seenAt(@Nullable EraMark mark) {
-      return new Part(board, opsJson, fingerprint, mark);
+      return new Part(board, opsJson, fingerprint, mark, ifSeq);
+    }
+
+    /** The guard joins the fingerprint, since an edit with another guard is another edit. */
+    public Part onlyAt(long seq) {
+      long guarded = Fingerprint.ofPart(Fingerprint.scopeOf(board, seq), opsJson);
+      return new Part(board, opsJson, guarded, seen, seq);
     }
 
     public @Nullable EraId era() {
@@ -177,6 +187,10 @@ public sealed interface Request
           isStampedHere,
           isUndated,
           sentIn);
+    }
+
+    public long ifSeq() {
+      return parts.size() == 1 ? parts.get(0).ifSeq() : Part.ANY_SEQ;
     }
 
     public boolean namesEras() {

@@ -37,6 +37,7 @@ public final class RequestCodec {
     REQUIRE_AT,
     EDIT_SENT_IN,
     PAST,
+    EDIT_IF_SEQ,
     CATALOG
   }
 
@@ -44,6 +45,9 @@ public final class RequestCodec {
 
   public static void write(Request request, Encoder out) {
     if (request instanceof Request.Edit edit) {
+      if (edit.ifSeq() != Request.Part.ANY_SEQ) {
+        out.choice(Kind.EDIT_IF_SEQ).number(edit.ifSeq());
+      }
       if (edit.sentIn() != null) {
         edit.sentIn().write(out.choice(Kind.EDIT_SENT_IN));
       }
@@ -130,6 +134,14 @@ public final class RequestCodec {
       case EDIT_SENT_IN -> {
         EraId era = EraId.read(in);
         yield readWrapped(kind, in).sentIn(era);
+      }
+      case EDIT_IF_SEQ -> {
+        long seq = in.number();
+        Request.Edit edit = readWrapped(kind, in);
+        if (seq < 0 || edit.parts().size() != 1) {
+          throw new MalformedException("no edit has such a guard");
+        }
+        yield edit.withParts(List.of(edit.parts().get(0).onlyAt(seq)));
       }
       case ERA_CHECK -> new Request.EraCheck(in.string(), EraId.read(in), in.number());
       case REQUIRE_AT -> Request.Retention.requiringAt(in.string(), in.flag());

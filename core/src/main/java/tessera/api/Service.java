@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.app.App;
 import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.Formats;
@@ -75,6 +76,11 @@ public interface Service {
 
   /** Returns the id of the cluster that this server has joined, or 0 if it has joined none. */
   long cluster();
+
+  /** Returns the apps that this server has loaded. Any thread may use them. */
+  default List<App> apps() {
+    return List.of();
+  }
 
   /** Returns the cluster's active format, as far as this server knows. */
   default int format() {

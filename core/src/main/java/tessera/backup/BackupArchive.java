@@ -89,9 +89,28 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
    * Returns the SHA-256 that a read of the restored board gives, unless its app cannot write it.
    */
   public Optional<String> sha256Of(BackupManifest.Entry board) {
+    return jsonOf(board).map(StateDigest::of);
+  }
+
+  /**
+   * Returns a board's state as a read gives it.
+   *
+   * @throws BackupException if the backup lacks that board, or it cannot be rebuilt
+   */
+  public byte[] stateOf(String name) {
+    BackupManifest.Entry board =
+        manifest.boards().stream()
+            .filter(it -> it.spec().name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new BackupException("the backup has no board " + name));
+    return jsonOf(board)
+        .orElseThrow(() -> new BackupException("the app cannot write the state of " + name));
+  }
+
+  private Optional<byte[]> jsonOf(BackupManifest.Entry board) {
     byte[] saved = imageOf(board).state();
     try {
-      return Optional.of(StateDigest.of(appOf(board).orElseThrow().restore(saved).toJson()));
+      return Optional.of(appOf(board).orElseThrow().restore(saved).toJson());
     } catch (AppFailure failure) {
       return Optional.empty();
     }

@@ -15,12 +15,12 @@ record EraGuard(Board board, AppRegistry apps) {
    * board, or returns null. The group need not order this outcome: the shared past never grows, so
    * every attempt gets the same one.
    */
-  @Nullable Answer objectionTo(@Nullable EraMark seen, byte[] opsJson) {
+  @Nullable Answer objectionTo(@Nullable EraMark seen, byte[] opsJson, long ifSeq) {
     EraId era = board.machine().eraId();
     if (seen == null || !seen.straysFrom(era)) {
       return null;
     }
-    long version = apps.latestVersionNamedIn(board.app(), opsJson);
+    long version = Math.max(ifSeq, apps.latestVersionNamedIn(board.app(), opsJson));
     return version <= seen.era().sharedThrough(era)
         ? null
         : new Answer.Rejected(

@@ -139,7 +139,8 @@ final class ClientStack {
                 metrics),
             deadlines,
             copies.copyRouter,
-            catalog);
+            catalog,
+            boardStack.apps);
   }
 
   /** Breaks a construction cycle: the service dispatches the catalog's requests too. */

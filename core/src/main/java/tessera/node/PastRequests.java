@@ -21,14 +21,17 @@ final class PastRequests {
 
   /** Returns why no replica can be asked this, or null. */
   static @Nullable Answer objectionTo(PastRequest request, ClusterInspector inspector) {
-    if (inspector.cluster() == 0) {
-      return EraRequests.NOT_JOINED;
-    } else if (KeptCopyName.matches(request.board())) {
+    if (KeptCopyName.matches(request.board())) {
       return notPossible("a kept copy has only its last state and its plain history");
     }
-    return inspector.hasFormat(Formats.BASES)
-        ? null
-        : notPossible("past states, filters and diffs need `tessera upgrade finalize`");
+    return inspector.hasFormat(Formats.BASES) ? null : tooEarly(inspector);
+  }
+
+  /** A server that has not joined does not know the cluster's format. */
+  static Answer tooEarly(ClusterInspector inspector) {
+    return inspector.cluster() == 0
+        ? EraRequests.NOT_JOINED
+        : notPossible("past states, filters, diffs and ifSeq need `tessera upgrade finalize`");
   }
 
   private static Answer notPossible(String why) {

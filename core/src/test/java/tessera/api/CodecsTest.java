@@ -224,6 +224,13 @@ class CodecsTest {
             new MultiBoardStep.Release("south", 5),
             new MultiBoardStep.Commit("south", new EditId("ines", "tab", 3), 5, 8),
             new MultiBoardStep.Release("south", new EditId("ines", "tab", 3), 5, 2),
+            new Request.Edit(
+                "ines",
+                "tab",
+                3,
+                1_799,
+                0,
+                List.of(new Request.Part("north", new byte[] {'1'}).onlyAt(41))),
             new PastRequest.AtSeq("north", 41),
             new PastRequest.AsOf("north", 1_799),
             new PastRequest.Oldest("north", 3),

@@ -20,6 +20,7 @@ import picocli.CommandLine.TypeConversionException;
 import tessera.base.Address;
 import tessera.server.cli.AuditCommand;
 import tessera.server.cli.BackupCommand;
+import tessera.server.cli.BackupExportCommand;
 import tessera.server.cli.BoardCommands;
 import tessera.server.cli.InitCommand;
 import tessera.server.cli.Logging;
@@ -134,7 +135,8 @@ public final class Main {
         .addSubcommand(new BoardCommands())
         .addSubcommand(new UpgradeCommands())
         .addSubcommand(new AuditCommand())
-        .addSubcommand(new BackupCommand())
+        .addSubcommand(
+            BackupExportCommand.isMeantBy(args) ? new BackupExportCommand() : new BackupCommand())
         .addSubcommand(new RestoreCommand())
         .addSubcommand(new VerifyCommand())
         .addSubcommand(new SalvageCommand());

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 /**
  * An app that can compare states and look into edits. Its boards can be reverted, copied and
  * imported, and their histories filtered by item. Any thread may call these methods, and no
- * replica's state depends on them.
+ * replica's state depends on them. A server uses this only for its built-in apps.
  */
 public interface DiffingApp extends App {
   /**

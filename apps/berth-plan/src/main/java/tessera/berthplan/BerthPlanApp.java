@@ -17,9 +17,11 @@ import tessera.app.Rejection;
 import tessera.app.SearchingApp;
 import tessera.app.State;
 import tessera.app.StateHash;
+import tessera.app.TabularApp;
 
 /** The app named {@code berth-plan}. */
-public final class BerthPlanApp implements HashingApp, PrefetchingApp, DiffingApp, SearchingApp {
+public final class BerthPlanApp
+    implements HashingApp, PrefetchingApp, DiffingApp, SearchingApp, TabularApp {
   @Override
   public String name() {
     return "berth-plan";
@@ -83,6 +85,16 @@ public final class BerthPlanApp implements HashingApp, PrefetchingApp, DiffingAp
     Parser.Contents to = Parser.plan(toJson, "state", false);
     var unused = fill(new BerthPlan(), to);
     return new PlanDiff(Parser.plan(fromJson, "state", true), to).steps(maxStepBytes);
+  }
+
+  @Override
+  public String toCsv(byte[] stateJson) {
+    return CsvExport.of(Parser.plan(stateJson, "state", true));
+  }
+
+  @Override
+  public byte[] withCsv(byte[] stateJson, String csv) {
+    return CsvImport.into(Parser.plan(stateJson, "state", true), csv).toJson();
   }
 
   @Override

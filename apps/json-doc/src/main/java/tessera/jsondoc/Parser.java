@@ -40,6 +40,7 @@ final class Parser {
       ThreadLocal.withInitial(() -> new ParseCache<>(Parser::patch, Parser::isSmall));
 
   private final JsonParser in;
+  private int values;
 
   private Parser(JsonParser in) {
     this.in = in;
@@ -128,6 +129,8 @@ final class Parser {
 
   private Value value(int depthLeft) {
     JsonToken token = in.currentToken();
+    // Each value takes far more heap than text, so the limit cannot wait until all are read.
+    require(++values <= Document.MAX_SIZE / Value.OVERHEAD_BYTES, "the document is too large");
     if (token.isStructStart() && depthLeft == 0) {
       throw new BadInputException("a document nests at most " + Document.MAX_DEPTH + " deep");
     }

@@ -12,6 +12,7 @@ import tessera.api.Event;
 import tessera.api.EventCodec;
 import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
+import tessera.api.Request;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
@@ -249,6 +250,7 @@ public sealed interface BoardMessage {
    * @param retries as in {@link tessera.api.Request.Edit}
    * @param isUndated as in {@link tessera.api.Request.Edit}. It shares a number with {@code
    *     isTentative}, and is never set before format 13
+   * @param ifSeq as in {@link Request.Part}. A flag in that number says whether it follows
    */
   record Edit(
       EditId id,
@@ -261,10 +263,12 @@ public sealed interface BoardMessage {
       long fingerprint,
       long follows,
       List<EditId> retries,
-      boolean isUndated)
+      boolean isUndated,
+      long ifSeq)
       implements BoardMessage {
     private static final int TENTATIVE = 1;
     private static final int UNDATED = 2;
+    private static final int GUARDED = 4;
 
     public Edit(
         EditId id,
@@ -287,7 +291,8 @@ public sealed interface BoardMessage {
           fingerprint,
           follows,
           List.of(),
-          false);
+          false,
+          Request.Part.ANY_SEQ);
     }
 
     public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
@@ -312,11 +317,14 @@ public sealed interface BoardMessage {
           in.fixed64(),
           kind == Kind.EDIT ? 0 : in.number(),
           kind == Kind.RETRYING_EDIT ? in.list(EditId::read) : List.of(),
-          (flags & UNDATED) != 0);
+          (flags & UNDATED) != 0,
+          (flags & GUARDED) != 0 ? in.number() : Request.Part.ANY_SEQ);
     }
 
     private long flags() {
-      return (isTentative ? TENTATIVE : 0) | (isUndated ? UNDATED : 0);
+      return (isTentative ? TENTATIVE : 0)
+          | (isUndated ? UNDATED : 0)
+          | (ifSeq != Request.Part.ANY_SEQ ? GUARDED : 0);
     }
 
     private Edit withFlags(long flags, long ofEdit) {
@@ -331,7 +339,8 @@ public sealed interface BoardMessage {
           ofEdit,
           follows,
           retries,
-          (flags & UNDATED) != 0);
+          (flags & UNDATED) != 0,
+          ifSeq);
     }
 
     @Override
@@ -351,7 +360,8 @@ public sealed interface BoardMessage {
           ofEdit,
           follows,
           retries,
-          isUndated);
+          isUndated,
+          ifSeq);
     }
 
     /** Returns the attempt with these operations and their fingerprint. */
@@ -367,12 +377,24 @@ public sealed interface BoardMessage {
           ofOps,
           follows,
           retries,
-          isUndated);
+          isUndated,
+          ifSeq);
     }
 
     Edit named(EditId name) {
       return new Edit(
-          name, atMillis, settled, timestamps, opsJson, isTentative, mayNotGrow, fingerprint, 0);
+          name,
+          atMillis,
+          settled,
+          timestamps,
+          opsJson,
+          isTentative,
+          mayNotGrow,
+          fingerprint,
+          0,
+          List.of(),
+          false,
+          ifSeq);
     }
 
     public Edit withoutGrowth() {
@@ -394,6 +416,9 @@ public sealed interface BoardMessage {
       }
       if (kind == Kind.RETRYING_EDIT) {
         out.list(retries, EditId::write);
+      }
+      if (ifSeq != Request.Part.ANY_SEQ) {
+        out.number(ifSeq);
       }
     }
 

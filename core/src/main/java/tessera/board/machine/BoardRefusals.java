@@ -56,6 +56,10 @@ public final class BoardRefusals {
 
   private BoardRefusals() {}
 
+  public static Rejection notAt(long ifSeq, long seq) {
+    return new Rejection("changed", "the board is at seq " + seq + ", not " + ifSeq);
+  }
+
   /** Returns the refusal for a replica that is stalled, or that lacks the requested data. */
   public static Answer unfit(Group group) {
     return switch (group.status()) {

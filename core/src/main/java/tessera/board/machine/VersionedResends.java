@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Fingerprint;
+import tessera.api.Request;
 import tessera.base.Formats;
 
 /**
@@ -24,7 +25,16 @@ final class VersionedResends {
   private final DedupTable dedupTable;
   private final RenumberedEdits renumbered;
 
+  /** See {@link Fingerprint#scopeOf}. */
+  private final String scope;
+
   VersionedResends(String board, DedupTable dedupTable, RenumberedEdits renumbered) {
+    this(board, board, dedupTable, renumbered);
+  }
+
+  private VersionedResends(
+      String board, String scope, DedupTable dedupTable, RenumberedEdits renumbered) {
+    this.scope = scope;
     this.renumbered = renumbered;
     this.board = board;
     this.dedupTable = dedupTable;
@@ -42,7 +52,7 @@ final class VersionedResends {
     return attempt.withOps(
         ops,
         format >= Formats.SPLIT_FINGERPRINTS
-            ? split(attempt.opsJson(), ops)
+            ? forGuardOf(attempt).split(attempt.opsJson(), ops)
             : Fingerprint.ofPart(board, ops));
   }
 
@@ -52,9 +62,20 @@ final class VersionedResends {
    * @param otherwise the answer if no outcome is this edit's
    */
   Answer answerTo(BoardMessage.Edit attempt, Answer otherwise) {
+    return forGuardOf(attempt).answerInScope(attempt, otherwise);
+  }
+
+  private VersionedResends forGuardOf(BoardMessage.Edit attempt) {
+    return attempt.ifSeq() == Request.Part.ANY_SEQ
+        ? this
+        : new VersionedResends(
+            board, Fingerprint.scopeOf(board, attempt.ifSeq()), dedupTable, renumbered);
+  }
+
+  private Answer answerInScope(BoardMessage.Edit attempt, Answer otherwise) {
     EditOutcome outcome = dedupTable.find(attempt.id());
     // The fingerprint of a multi-board edit covers more than this board's part.
-    if (outcome == null || attempt.fingerprint() != Fingerprint.ofPart(board, attempt.opsJson())) {
+    if (outcome == null || attempt.fingerprint() != Fingerprint.ofPart(scope, attempt.opsJson())) {
       return otherwise;
     }
     attempt = attempt.withOps(RelativeVersions.respell(attempt.opsJson()), attempt.fingerprint());
@@ -77,7 +98,7 @@ final class VersionedResends {
 
   /** Returns the fingerprint for an edit whose client's versions are no longer known. */
   long withAnyVersions(byte[] ops) {
-    return Fingerprint.ofPartWithoutVersions(board, ops);
+    return Fingerprint.ofPartWithoutVersions(scope, ops);
   }
 
   private boolean matchesResolved(EditOutcome outcome, byte[] ops) {
@@ -96,13 +117,13 @@ final class VersionedResends {
 
   /** The outcome's fingerprint is split only if its attempt had relative versions. */
   private boolean matches(EditOutcome outcome, byte[] ops, long versionBits) {
-    return !outcome.isOfOtherEdit(Fingerprint.ofPart(board, ops))
+    return !outcome.isOfOtherEdit(Fingerprint.ofPart(scope, ops))
         || ((outcome.fingerprint() ^ split(ops, ops)) & (VERSIONLESS_BITS | versionBits)) == 0;
   }
 
   private long split(byte[] sent, byte[] resolved) {
     return (withAnyVersions(resolved) & VERSIONLESS_BITS)
-        | (Fingerprint.ofPart(board, sent) & SENT_BITS)
-        | (Fingerprint.ofPart(board, resolved) & RESOLVED_BITS);
+        | (Fingerprint.ofPart(scope, sent) & SENT_BITS)
+        | (Fingerprint.ofPart(scope, resolved) & RESOLVED_BITS);
   }
 }

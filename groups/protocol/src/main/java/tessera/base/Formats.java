@@ -169,6 +169,9 @@ public final class Formats {
   /** A board has labels, and a deletion that can be undone, which the directory notes. */
   public static final int BOARD_MARKS = 13;
 
+  /** An edit of one board can name the {@code seq} at which alone it applies. */
+  public static final int SEQ_GUARDS = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -22,6 +22,7 @@ import tessera.server.runtime.StartupException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
  * The HTTP client of the operator's commands. All of their requests are idempotent, so it retries
@@ -36,6 +37,7 @@ public final class AdminClient {
   private final Instant deadline;
   private final Consumer<String> onWait;
   private @Nullable String command;
+  private int allowedStatus;
 
   public record Response(int status, JsonNode body) {
     String message() {
@@ -54,6 +56,11 @@ public final class AdminClient {
   /** Has the server's audit records name one of the {@link RescueRecords}. */
   AdminClient recordedAs(@Nullable String id) {
     command = id;
+    return this;
+  }
+
+  AdminClient allowing(int status) {
+    allowedStatus = status;
     return this;
   }
 
@@ -76,7 +83,7 @@ public final class AdminClient {
       String obstacle;
       try {
         Response response = attempt(method, path, body, timeout);
-        if (response.status() < 300) {
+        if (response.status() < 300 || response.status() == allowedStatus) {
           return response;
         } else if (!mayPass(response.status())) {
           throw new StartupException(url + " turned down " + path + ": " + response.message());
@@ -125,6 +132,12 @@ public final class AdminClient {
       http.getOutputStream().write(body.getBytes(UTF_8));
     }
     int status = http.getResponseCode();
+    if (status == 200 && String.valueOf(http.getContentType()).startsWith("text/csv")) {
+      try (InputStream table = http.getInputStream()) {
+        return new Response(
+            status, JsonNodeFactory.instance.stringNode(new String(table.readAllBytes(), UTF_8)));
+      }
+    }
     if (status >= 300 && status < 400) {
       throw new StartupException(
           "%s redirects to %s; give the address that --url should have"

@@ -37,7 +37,8 @@ import tessera.server.runtime.StartupException;
     footer = {
       "If some boards cannot be saved, it writes the others to FILE.incomplete, leaves",
       "FILE as it is, and exits with 3. If it must leave out history unasked, it saves",
-      "the rest and exits with 1."
+      "the rest and exits with 1.",
+      "`tessera backup export FILE BOARD` prints one board's state from a backup."
     },
     sortOptions = false)
 @SuppressWarnings("NullAway.Init")

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "board", description = "Makes, shows, resizes, deletes and rescues boards.")
-public final class BoardCommands extends CatalogCommands {
+public final class BoardCommands extends DiffCommands {
   private static final String CONFIRM = "Does it. Without this, it only says what it would do.";
   private static final String ONLY = "Only this board, or .directory; otherwise all that wait.";
   private static final int MAX_BOARDS_NAMED = 20;
@@ -128,11 +128,13 @@ public final class BoardCommands extends CatalogCommands {
         days == null
             ? remote.get(path)
             : remote.send("PUT", path, RemoteOptions.object().put("retainDays", days));
+    JsonNode states = answer.get("oldestStateSeq");
     remote.say(
         answer,
         "%s keeps its edits for %d days. Its history begins at seq %d."
-            .formatted(
-                board, answer.path("retainDays").asInt(), answer.path("oldestSeq").asLong()));
+                .formatted(
+                    board, answer.path("retainDays").asInt(), answer.path("oldestSeq").asLong())
+            + (states == null ? "" : " It can be read from seq " + states + " on."));
   }
 
   @Command(

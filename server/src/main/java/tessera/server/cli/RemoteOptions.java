@@ -120,6 +120,15 @@ final class RemoteOptions {
         .body();
   }
 
+  /** Also returns the body of an error with this status, instead of throwing. */
+  JsonNode sendAllowing(int status, String method, String path, JsonNode body)
+      throws InterruptedException {
+    return new AdminClient(url(), token(), PATIENCE, obstacle -> {})
+        .allowing(status)
+        .send(method, path, body.toString())
+        .body();
+  }
+
   /** Adds to the {@link RescueRecords}. Call it just before the request that it describes. */
   void recordRescue(String action, @Nullable String target, String details)
       throws InterruptedException {

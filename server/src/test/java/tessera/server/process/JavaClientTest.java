@@ -89,7 +89,7 @@ final class JavaClientTest {
         .isEqualTo(List.of("south"));
     assertThat(ines.history("south", 0, 1).get().get(0).time()).isPositive();
     ines.retain("north", 30).get();
-    assertThat(ines.retention("north").get()).isEqualTo(new Retention(30, 1));
+    assertThat(ines.retention("north").get()).isEqualTo(new Retention(30, 1, 0));
     assertThatThrownBy(
             () ->
                 ines.createBoard("north", new BoardSpec("berth-plan", 3, "{\"berths\":[\"B2\"]}"))

@@ -59,6 +59,13 @@ class OpenApiTest {
     expect(200, "PUT", "/v1/boards/doc/retention", "{'retainDays': 30}");
     expect(200, "GET", "/v1/boards/doc/retention", "");
     expect(200, "POST", "/v1/reads", "{'boards': ['doc']}");
+    expect(200, "GET", "/v1/boards/doc?seq=0", "");
+    expect(409, "GET", "/v1/boards/doc?seq=99", "");
+    expect(200, "GET", "/v1/boards/doc/history?since=0&item=/a", "");
+    expect(200, "POST", "/v1/diffs", "{'from': {'board': 'doc'}, 'to': {'state': [1]}}");
+    String revert = "{'client': 'r', 'n': %d, 'toSeq': 0, 'ifSeq': 1}";
+    expect(200, "POST", "/v1/boards/doc/revert", revert.formatted(1));
+    expect(409, "POST", "/v1/boards/doc/revert", revert.formatted(2));
   }
 
   private void lookInside() throws Exception {

@@ -62,7 +62,8 @@ public final class GatewayResources {
   public final LongAdder laggardSnapshots = new LongAdder();
   public final ServerEditTimes editTimes = new ServerEditTimes();
   final LongAdder slowSenders = new LongAdder();
-  final StateDigester digester = new StateDigester();
+  final StateWorker digester = new StateWorker("tessera-digest");
+  final StateWorker differ = new StateWorker("tessera-diff");
 
   public GatewayResources(int loops) {
     this(loops, false, new ServerHeap(HEAP_BYTES));

@@ -126,7 +126,7 @@ public record RequestValidator(Rights rights) {
         message.n,
         atMillis,
         Math.max(0, message.settled),
-        partsInEras(message),
+        guardedParts(message),
         Math.max(0, message.follows),
         message.retries.isEmpty() ? List.of() : retries(message, client),
         message.at == ABSENT,
@@ -134,8 +134,12 @@ public record RequestValidator(Rights rights) {
         message.sentIn);
   }
 
-  private static List<Request.Part> partsInEras(ClientRequest message) {
+  private static List<Request.Part> guardedParts(ClientRequest message) {
     List<Request.Part> parts = message.parts;
+    if (message.ifSeq != ABSENT) {
+      require(parts.size() == 1, "only an edit of one board may have \"ifSeq\"");
+      parts = List.of(parts.get(0).onlyAt(message.ifSeq));
+    }
     if (message.era != null) {
       require(parts.size() == 1, "for several boards, \"era\" must be an object of their eras");
       return List.of(parts.get(0).seenAt(message.era));

@@ -37,6 +37,11 @@ public final class ServiceBridge {
           new Answer.Unknown("this server is too far behind to tell the outcome: send it again"),
           null);
 
+  /**
+   * A state takes up to seven times its text while it is parsed, and may have a third of the heap.
+   */
+  private static final int HEAP_PER_COMPARED_BYTE = 20;
+
   private final ServiceThread thread;
   private final Executor loop;
   private final GatewayResources resources;
@@ -205,24 +210,58 @@ public final class ServiceBridge {
     return reply -> {
       long bytes = ResponseJson.bytes(reply.answer());
       Supplier<Reply> digested =
-          () -> new Reply(StateDigester.withSha256(reply.answer()), reply.sooner());
-      if (bytes <= StateDigester.SMALL_BYTES) {
-        then.accept(digested.get());
-        return;
-      }
+          () -> new Reply(StateWorker.withSha256(reply.answer()), reply.sooner());
       long leftMillis = timeoutMillis - NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      var call = new PendingCall(timeouts, Math.max(0, leftMillis), late -> then.accept(behind()));
-      Consumer<Reply> once = unlessAnswered(call, then);
-      Runnable work =
-          () -> {
-            if (call.take()) {
-              onLoop(once).accept(digested.get());
-            }
-          };
-      if (!resources.digester.offer(bytes, work)) {
-        once.accept(overloaded("this server is asked for the SHA-256 of too many large states"));
-      }
+      workOn(resources.digester, bytes, leftMillis, digested, then, then);
     };
+  }
+
+  /**
+   * Compares or converts states of so many bytes, and tells one of the callbacks on the loop.
+   *
+   * @param work may throw a {@link RequestDeniedException}
+   */
+  public <T> void compute(
+      long bytes, long timeoutMillis, Supplier<T> work, Consumer<T> done, Consumer<Reply> failed) {
+    Supplier<Runnable> caught =
+        () -> {
+          try {
+            T result = work.get();
+            return () -> done.accept(result);
+          } catch (RequestDeniedException denial) {
+            return () -> failed.accept(new Reply(denial.answer(), null));
+          }
+        };
+    if (bytes > GatewayResources.HEAP_BYTES / HEAP_PER_COMPARED_BYTE) {
+      failed.accept(overloaded("this server's heap is too small to work on such large states"));
+    } else {
+      workOn(resources.differ, bytes, timeoutMillis, caught, Runnable::run, failed);
+    }
+  }
+
+  private <T> void workOn(
+      StateWorker worker,
+      long bytes,
+      long timeoutMillis,
+      Supplier<T> work,
+      Consumer<T> done,
+      Consumer<Reply> refused) {
+    if (bytes <= StateWorker.SMALL_BYTES) {
+      done.accept(work.get());
+      return;
+    }
+    var call =
+        new PendingCall(timeouts, Math.max(0, timeoutMillis), late -> refused.accept(behind()));
+    Runnable task =
+        () -> {
+          if (call.take()) {
+            onLoop(unlessAnswered(call, done)).accept(work.get());
+          }
+        };
+    if (!worker.offer(bytes, task)) {
+      unlessAnswered(call, refused)
+          .accept(overloaded("this server is asked to work on too many large states"));
+    }
   }
 
   /** Like {@link #submit}, but the request is first recorded in the audit log. */

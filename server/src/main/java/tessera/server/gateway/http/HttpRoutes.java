@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.PATCH;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static java.util.Objects.requireNonNullElse;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -85,6 +86,7 @@ public final class HttpRoutes {
         GET  /v1/boards/{id}           read it, or its past with ?seq=N or ?asOf=T
         GET  /v1/boards/{id}/history   its edits, ?after=N&limit=M
         POST /v1/edits                 edit it
+        POST /v1/diffs                 the edits that lead from one state to another
              /v1/ws                    all that, and watching, by WebSocket
         GET  /v1/status, /v1/boards    the fleet, and its boards
         GET  /v1/cluster, /v1/placement, /v1/replicas, /v1/audit, /metrics, /healthz, /readyz
@@ -111,6 +113,8 @@ public final class HttpRoutes {
           new Route(GET, "/v1/boards/([^/]*)/history", RequestKind.HISTORY, Exchange::history),
           new Route(GET, "/v1/boards/([^/]*)/retention", Exchange::retention),
           new Route(PUT, "/v1/boards/([^/]*)/retention", RequestKind.RETAIN, Exchange::retain),
+          new Route(POST, "/v1/boards/([^/]*)/revert", RequestKind.REVERT, DiffRoutes::revert),
+          new Route(POST, "/v1/diffs", RequestKind.DIFF, DiffRoutes::diff),
           new Route(POST, CUT_PATH, RequestKind.CUT, Exchange::cut),
           new Route(POST, "/v1/init", RequestKind.INIT, Exchange::init),
           new Route(POST, "/v1/archival", RequestKind.ARCHIVAL, Exchange::archival),
@@ -321,13 +325,30 @@ public final class HttpRoutes {
     void edit() {
       RequestValidator bearer = bearer();
       ClientRequest message = message();
-      submit(bearer.edit(message, System.currentTimeMillis(), call.stamper()), message);
+      submit(editIn(bearer, message), message);
+    }
+
+    Request.Edit editIn(RequestValidator bearer, ClientRequest message) {
+      return bearer.edit(message, System.currentTimeMillis(), call.stamper());
+    }
+
+    Errand beginErrand() {
+      return new Errand(this, bridge);
+    }
+
+    /** Lets the response be replaced by a refusal, if there is no memory for it. */
+    void markAsRead() {
+      changesNothing = true;
     }
 
     void read() {
       RequestValidator bearer = reader();
       ClientRequest message = message();
-      submitRead(bearer.read(message), message);
+      switch (requireNonNullElse(text("format"), "json")) {
+        case "json" -> submitRead(bearer.read(message), message);
+        case "csv" -> DiffRoutes.readCsv(this, bearer.read(message));
+        default -> throw RequestDeniedException.malformed("\"format\" must be json or csv");
+      }
     }
 
     void create() {
@@ -926,7 +947,7 @@ public final class HttpRoutes {
                   this::refuse));
     }
 
-    private void charged(Consumer<RequestCharge> work) {
+    void charged(Consumer<RequestCharge> work) {
       charged(work, this::refuse);
     }
 
@@ -952,11 +973,11 @@ public final class HttpRoutes {
       }
     }
 
-    private void refuse(Reply refusal) {
+    void refuse(Reply refusal) {
       respond(HttpResponses.of(refusal));
     }
 
-    private void respond(FullHttpResponse response) {
+    void respond(FullHttpResponse response) {
       if (heldCharge != null) {
         heldCharge.release();
       }

@@ -38,6 +38,9 @@ public final class ClientRequest {
   public long at = ABSENT;
   public long settled = ABSENT;
   public long follows = ABSENT;
+  public long ifSeq = ABSENT;
+  public long toSeq = ABSENT;
+  public boolean force;
   public @Nullable EraId sentIn;
   public List<Try> retries = List.of();
   public List<Request.Part> parts = List.of();

@@ -12,6 +12,9 @@ final class Features {
       List.of(
           new Feature("follows", 0),
           new Feature("unknown_field", 0),
+          new Feature("past", Formats.BASES),
+          new Feature("diffs", Formats.BASES),
+          new Feature("ifSeq", Formats.SEQ_GUARDS),
           new Feature("labels", Formats.BOARD_MARKS),
           new Feature("undelete", Formats.BOARD_MARKS));
 

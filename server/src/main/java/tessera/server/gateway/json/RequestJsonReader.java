@@ -112,6 +112,9 @@ public final class RequestJsonReader {
       case "at" -> message.at = count(name);
       case "settled" -> message.settled = count(name);
       case "follows" -> message.follows = count(name);
+      case "ifSeq" -> message.ifSeq = count(name);
+      case "toSeq" -> message.toSeq = count(name);
+      case "force" -> message.force = flag(name);
       case "retries" -> message.retries = tries(name);
       case "timeoutMs" -> message.timeoutMillis = count(name);
       case "board" -> message.board = string(name);

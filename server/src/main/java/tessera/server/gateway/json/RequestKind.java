@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public enum RequestKind {
   PLAIN("", ""),
-  EDIT("client n at settled follows retries sentIn era boards", ""),
-  READ("", "atLeast era sha256 seq asOf"),
+  EDIT("client n at settled follows retries sentIn era ifSeq boards", ""),
+  READ("", "atLeast era sha256 seq asOf format"),
+  DIFF("from to", ""),
+  REVERT("client n at toSeq ifSeq force", ""),
   CUT("boards sha256", "sha256"),
   HISTORY("", "after era limit since until subject item"),
   CREATE("app replicas affinity servers init retainDays", ""),
@@ -38,7 +40,7 @@ public enum RequestKind {
   SOCKET_PLAIN("type ref", ""),
   SOCKET_HELLO("type ref token", ""),
   SOCKET_EDIT("type ref " + String.join(" ", EDIT.fields), ""),
-  SOCKET_READ("type ref board " + String.join(" ", READ.parameters), ""),
+  SOCKET_READ("type ref board atLeast era sha256 seq asOf", ""),
   SOCKET_HISTORY("type ref board " + String.join(" ", HISTORY.parameters), ""),
   SOCKET_WATCH("type ref board after era local", ""),
   SOCKET_PRESENCE("type ref board client data", ""),
@@ -54,7 +56,8 @@ public enum RequestKind {
 
   static {
     for (RequestKind kind : values()) {
-      for (String field : kind.fields) {
+      // The reader of a ClientRequest must not take the fields of a route's own body for its own.
+      for (String field : kind.hasOwnBody() ? List.of(TIMEOUT) : kind.fields) {
         BITS.putIfAbsent(field, 1L << BITS.size());
         ALLOWED[kind.ordinal()] |= bitOf(field);
       }
@@ -115,7 +118,7 @@ public enum RequestKind {
 
   /** Returns whether its route reads the body by itself, since that is no {@link ClientRequest}. */
   public boolean hasOwnBody() {
-    return this == ARCHIVAL || this == LABEL;
+    return this == ARCHIVAL || this == LABEL || this == DIFF;
   }
 
   public void requireKnownFields(ClientRequest message) {

@@ -43,7 +43,23 @@ final class TrueAnswers implements Observer {
           copy,
           edit,
           objections);
+      long ifSeq = reference.step(board, seq).edit().ifSeq();
+      require(
+          ifSeq == Request.Part.ANY_SEQ || ifSeq == seq - 1,
+          "an edit with ifSeq applies only at that seq",
+          "%s applied %s, meant for %d, after %d",
+          copy,
+          edit,
+          ifSeq,
+          seq - 1);
     }
+  }
+
+  private boolean failsItsGuard(Request.Edit edit, Answer.Rejected rejected) {
+    // After a loss, a seq that was seen in another era counts as changed.
+    return rejected.reason().equals("changed")
+        && edit.ifSeq() != Request.Part.ANY_SEQ
+        && (edit.ifSeq() != rejected.seq() || reference.hasHadLoss(rejected.board()));
   }
 
   @Override
@@ -57,7 +73,7 @@ final class TrueAnswers implements Observer {
               .apply(reference.resolvedOpsOn(rejected.board(), edit), rejected.seq() + 1)
               .objections();
       require(
-          objections.contains(rejected.reason()),
+          objections.contains(rejected.reason()) || failsItsGuard(edit, rejected),
           PROMISE,
           "%s got %s, but the objections were %s",
           call,

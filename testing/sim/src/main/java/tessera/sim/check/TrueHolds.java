@@ -153,7 +153,8 @@ final class TrueHolds implements Observer {
           call,
           rejected,
           moments);
-    } else {
+    } else if (edit.ifSeq() == Request.Part.ANY_SEQ || edit.ifSeq() == rejected.seq()) {
+      // At any other seq the edit is changed, whatever its operations collide with.
       require(
           moments.stream().anyMatch(holds -> holds.stream().map(held).noneMatch(reach::sharesCall)),
           OUTRANKS,

@@ -39,6 +39,7 @@ public final class SimulatedClient {
   private long firstTimeoutNanos = timeoutNanos;
   private int maxAttempts = Integer.MAX_VALUE;
   private long ageMillis;
+  private long ifSeq = Request.Part.ANY_SEQ;
   private boolean settles;
   private boolean namesEras;
   private boolean unstamped;
@@ -108,6 +109,14 @@ public final class SimulatedClient {
     return submit(board.part(ops));
   }
 
+  /** Sends an edit that applies only if the board is at this {@code seq}. */
+  public Submission submitAt(long seq, SimulatedBoard.Part part) {
+    ifSeq = seq;
+    Submission edit = submit(part);
+    ifSeq = Request.Part.ANY_SEQ;
+    return edit;
+  }
+
   /** Sends an edit of one board or several. It goes first to the first part's board. */
   public Submission submit(SimulatedBoard.Part... parts) {
     long n = ++lastN;
@@ -130,6 +139,7 @@ public final class SimulatedClient {
                 part ->
                     new Request.Part(part.board().name(), Ops.tagged(tag, part.ops()))
                         .seenAt(seenOf(part.board())))
+            .map(part -> ifSeq == Request.Part.ANY_SEQ ? part : part.onlyAt(ifSeq))
             .toList();
     long atMillis = fleet.server(server).wallMillis() - ageMillis;
     var edit = new Request.Edit("planner", name, n, atMillis, settled, tagged).sentIn(sentIn);

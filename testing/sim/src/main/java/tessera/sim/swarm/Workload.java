@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.api.PastRequest;
 import tessera.api.Request;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -153,6 +154,10 @@ final class Workload {
     int kind = random.between(0, 99);
     if (kind < 3) {
       feed(server, board);
+    } else if (kind < 6 && fleet.world().builds().older().format() >= Formats.SEQ_GUARDS) {
+      long ifSeq = Math.max(0, board.seq() + random.between(-1, 1));
+      SimulatedBoard.Part part = board.part(knowledge.op(board, knowledge.anyCall()));
+      edits.add(submit(server, planner -> planner.submitAt(ifSeq, part)));
     } else if (kind < 62) {
       edit(server, board);
     } else if (kind < 65) {

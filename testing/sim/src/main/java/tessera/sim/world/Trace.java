@@ -196,6 +196,9 @@ public final class Trace implements Observer {
     if (answer instanceof Answer.Cut cut) {
       return cut.boards().stream().map(Trace::describe).toList().toString();
     }
+    if (answer instanceof Answer.Past past) {
+      return "%s at past seq %d, %s".formatted(past.board(), past.seq(), past.hash());
+    }
     return answer instanceof Answer.Found found ? describe(found.snapshot()) : answer.toString();
   }
 

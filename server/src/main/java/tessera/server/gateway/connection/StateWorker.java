@@ -10,10 +10,10 @@ import tessera.api.Answer;
 import tessera.api.Event;
 
 /**
- * Computes the SHA-256 of the states in an answer, on a thread of its own. The service's thread or
+ * Works on whole states, such as for their SHA-256, on a thread of its own. The service's thread or
  * an event loop would keep other boards' clients waiting meanwhile.
  */
-final class StateDigester {
+final class StateWorker {
   /** An answer up to this size takes less time than a change of threads, and joins no queue. */
   static final int SMALL_BYTES = 8 << 10;
 
@@ -23,14 +23,18 @@ final class StateDigester {
   private static final long IDLE_SECONDS = 10;
 
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final Executor thread =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          IDLE_SECONDS,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("tessera-digest", true));
+  private final Executor thread;
+
+  StateWorker(String threadName) {
+    this.thread =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(threadName, true));
+  }
 
   /** Queues work on an answer of that size, or returns false if there is no room. */
   boolean offer(long bytes, Runnable work) {

@@ -1,0 +1,96 @@
+package tessera.server.gateway.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tessera.api.Answer;
+import tessera.api.Reply;
+import tessera.api.Request;
+import tessera.api.Service;
+import tessera.app.App;
+import tessera.guard.GuardedApp;
+import tessera.server.gateway.connection.RequestValidator;
+import tessera.server.gateway.connection.ServiceBridge;
+import tessera.server.gateway.json.RequestDeniedException;
+
+/**
+ * A request that takes several steps within one timeout. The first step that fails answers it. Only
+ * the last step may have an effect, so such a failure is never in doubt.
+ */
+final class Errand {
+  private final HttpRoutes.Exchange exchange;
+  private final ServiceBridge bridge;
+  private final long startNanos = System.nanoTime();
+
+  Errand(HttpRoutes.Exchange exchange, ServiceBridge bridge) {
+    this.exchange = exchange;
+    this.bridge = bridge;
+  }
+
+  private long leftMillis() {
+    long spentMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return Math.max(1, RequestValidator.timeoutMillis(exchange.message()) - spentMillis);
+  }
+
+  /** Submits a request, and goes on if its answer is of the expected type. */
+  <T extends Answer> void ask(Request request, Class<T> expected, Consumer<T> then) {
+    Consumer<Reply> next =
+        reply -> {
+          if (expected.isInstance(reply.answer())) {
+            step(then).accept(expected.cast(reply.answer()));
+          } else {
+            exchange.refuse(reply);
+          }
+        };
+    exchange.charged(charge -> bridge.submit(request, leftMillis(), charge, next));
+  }
+
+  /** Submits the last request, whose reply is the errand's. */
+  void finishWith(Request request) {
+    exchange.charged(
+        charge ->
+            bridge.submit(
+                request, leftMillis(), charge, reply -> exchange.respond(HttpResponses.of(reply))));
+  }
+
+  /** Goes on with the app of this name, if it can do what the type stands for. */
+  <T extends App> void withApp(String name, Class<T> type, String ability, Consumer<T> then) {
+    Consumer<List<App>> choose =
+        apps ->
+            then.accept(
+                apps.stream()
+                    .filter(app -> app.name().equals(name) && type.isInstance(app))
+                    .map(type::cast)
+                    .findAny()
+                    .orElseThrow(
+                        () ->
+                            notPossible(
+                                "the app "
+                                    + GuardedApp.withoutVersion(name)
+                                    + " has no "
+                                    + ability)));
+    exchange.charged(charge -> bridge.ask(Service::apps, charge, step(choose), exchange::refuse));
+  }
+
+  /** Does work on states of so many bytes, away from the event loop. */
+  <T> void compute(long bytes, Supplier<T> work, Consumer<T> then) {
+    exchange.charged(
+        unused -> bridge.compute(bytes, leftMillis(), work, step(then), exchange::refuse));
+  }
+
+  private <T> Consumer<T> step(Consumer<T> action) {
+    return value -> {
+      try {
+        action.accept(value);
+      } catch (RequestDeniedException denial) {
+        exchange.refuse(new Reply(denial.answer(), null));
+      }
+    };
+  }
+
+  static RequestDeniedException notPossible(String why) {
+    return new RequestDeniedException(Answer.Invalid.Reason.NOT_POSSIBLE, why);
+  }
+}

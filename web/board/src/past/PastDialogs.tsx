@@ -1,0 +1,32 @@
+import type { Viewport } from "../chart/geometry.ts";
+import type { PlanBoard } from "../plan/moves.ts";
+import type { Session } from "../shell/session.ts";
+import { PastPlan, type Visit } from "./PastPlan.tsx";
+import { PlanTools } from "./PlanTools.tsx";
+import { Preview, type Proposed } from "./Preview.tsx";
+
+/** The one of these dialogs that is open. */
+export type Opened =
+  | { readonly tools: PlanBoard }
+  | { readonly visit: Visit }
+  | { readonly proposed: Proposed };
+
+interface Props {
+  readonly opened: Opened;
+  readonly session: Session;
+  readonly view: Viewport;
+  onOpen(opened: Opened | undefined): void;
+}
+
+export function PastDialogs({ opened, session, view, onOpen }: Props) {
+  const onClose = () => onOpen(undefined);
+  const onPropose = (proposed: Proposed) => onOpen({ proposed });
+  if ("proposed" in opened) return <Preview proposed={opened.proposed} {...{ view, onClose }} />;
+  if ("visit" in opened) {
+    const { visit } = opened;
+    const mayWrite = session.mayWrite(visit.board);
+    return <PastPlan {...{ visit, view, mayWrite, onPropose, onClose }} />;
+  }
+  const onVisit = (visit: Visit) => onOpen({ visit });
+  return <PlanTools board={opened.tools} {...{ session, onVisit, onPropose, onClose }} />;
+}
