@@ -31,8 +31,8 @@ public final class ArchiveStream {
 
   private final Archive archive;
   private final Ledger ledger;
-  private final Owner owner;
   private final Ages ages = new Ages();
+  private Owner owner;
   private long id = NO_ID;
   private long last;
 
@@ -105,6 +105,10 @@ public final class ArchiveStream {
       isChecked = false;
       archive.register(this);
     }
+  }
+
+  public void setOwner(Owner owner) {
+    this.owner = owner;
   }
 
   /** Returns whether nothing has been added to this stream or said about it. */

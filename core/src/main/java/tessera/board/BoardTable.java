@@ -24,6 +24,7 @@ import tessera.board.history.BoardCounters;
 import tessera.board.history.HistoryBudget;
 import tessera.board.history.HistoryStore;
 import tessera.board.history.KeptHistory;
+import tessera.board.history.ParkedHistories;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.group.api.Application;
@@ -78,6 +79,11 @@ public final class BoardTable {
             new SlowReads(clock),
             board -> historyListener.accept(board),
             new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock));
+    metrics.gauge(
+        "parked_histories",
+        "Histories that are kept for boards on which a stand-in has this server's place.",
+        Metrics.Merge.SUM,
+        parkedHistories()::size);
   }
 
   public HeardClocks heardClocks() {
@@ -245,6 +251,10 @@ public final class BoardTable {
 
   void usePeerPages(HistoryStore.PeerPages peerPages) {
     resources.histories().usePeerPages(peerPages);
+  }
+
+  public ParkedHistories parkedHistories() {
+    return resources.histories().parked();
   }
 
   public Archive archive() {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
@@ -53,6 +52,22 @@ public final class HistoryCopier {
         Consumer<Answer> answer);
   }
 
+  /** What the fleet's plan for a board means for its history. */
+  public interface Plan {
+    /** Whether a peer's disk is known not to return, so that it need not answer. */
+    boolean isGivenUp(ServerId peer);
+
+    /** Whether a server that is off the roster has some of the history, and will return. */
+    default boolean hasAbsentee(Group group) {
+      return false;
+    }
+
+    /** Whether this replica can do without the edits that it lacks, for now. */
+    default boolean mayPutOff(Group group) {
+      return false;
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
   private static final int MAX_BOARDS_AT_ONCE = 4;
   private static final int MAX_GAPS_SHOWN = 16;
@@ -62,6 +77,7 @@ public final class HistoryCopier {
   static final long PAGE_NANOS = MINUTES.toNanos(2);
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
+  private static final long PUT_OFF_NANOS = SECONDS.toNanos(2);
   private static final long WRITE_NANOS = MILLISECONDS.toNanos(50);
 
   /** The wait after a pass that has failed doubles so many times. */
@@ -73,7 +89,7 @@ public final class HistoryCopier {
   private final ServerId self;
   private final Archive archive;
   private final Sender sender;
-  private final Predicate<ServerId> isGivenUp;
+  private final Plan plan;
   private final Counter lostEdits;
   private final Clock clock;
   private final Clock.Timer starter;
@@ -84,19 +100,10 @@ public final class HistoryCopier {
   private int running;
   private Runnable listener = () -> {};
 
-  /**
-   * Create it before any listener of the table that asks whether it {@link #isBusy}.
-   *
-   * @param isGivenUp whether a peer's disk is known not to return, so that it need not answer
-   */
+  /** Create it before any listener of the table that asks whether it {@link #isBusy}. */
   public HistoryCopier(
-      ServerId self,
-      BoardTable boards,
-      Sender sender,
-      Predicate<ServerId> isGivenUp,
-      Clock clock,
-      Metrics metrics) {
-    this.isGivenUp = isGivenUp;
+      ServerId self, BoardTable boards, Sender sender, Plan plan, Clock clock, Metrics metrics) {
+    this.plan = plan;
     this.lostEdits =
         metrics.counter(
             "history_edits_lost_total", "Edits that were found in no replica's history.");
@@ -135,6 +142,12 @@ public final class HistoryCopier {
         board.name(), board.jumps().seqOf(range.after() + 1), board.jumps().seqOf(range.last()));
   }
 
+  public void onPlanChanged(Board board) {
+    if (unfinished.containsKey(board.group().id())) {
+      noteProgress(board);
+    }
+  }
+
   private void onChanged(Board board) {
     GroupId id = board.group().id();
     Copy copy = unfinished.get(id);
@@ -150,7 +163,14 @@ public final class HistoryCopier {
     if (!board.editHistory().lacksEdits() && board.canAnswer()) {
       board.editHistory().onNothingMissing();
     }
-    if (board.editHistory().isIncomplete() && !board.group().isFrozen()) {
+    noteProgress(board);
+  }
+
+  private void noteProgress(Board board) {
+    GroupId id = board.group().id();
+    if (board.editHistory().isIncomplete()
+        && !board.group().isFrozen()
+        && !plan.mayPutOff(board.group())) {
       incomplete.add(id);
     } else if (incomplete.remove(id)) {
       announcer.setWithin(0);
@@ -186,6 +206,7 @@ public final class HistoryCopier {
     private int failures;
     private final Clock.Timer rest = clock.timer(this::beginPass);
     private boolean isResting;
+    private boolean wasPutOff;
 
     /** The view in which this pass began. */
     private long view;
@@ -227,11 +248,16 @@ public final class HistoryCopier {
         makeWay();
       } else if (range == null) {
         endPass();
-      } else if (board.needsWholeHistory()) {
-        copy(range);
-      } else {
+      } else if (!board.needsWholeHistory()) {
         history.discardThrough(range.last());
         resume();
+      } else if (wasPutOff || plan.mayPutOff(board.group())) {
+        // It takes two looks to begin, since a peer that restarts lacks its history for a moment.
+        wasPutOff = plan.mayPutOff(board.group());
+        noteProgress(board);
+        restFor(PUT_OFF_NANOS);
+      } else {
+        copy(range);
       }
     }
 
@@ -342,7 +368,7 @@ public final class HistoryCopier {
       private final long after;
       private long lackingThrough;
       private int asked;
-      private int silent;
+      private int silent = plan.hasAbsentee(board.group()) ? 1 : 0;
       private int discarders;
       private boolean isExpired;
 
@@ -394,7 +420,7 @@ public final class HistoryCopier {
           lackingThrough = Math.min(lackingThrough, lacking.lastOrdinal());
           discarders += lacking.isGone() ? 1 : 0;
           isExpired |= lacking.isExpired();
-        } else if (!board.isWorking() || !isGivenUp.test(peers.get(asked))) {
+        } else if (!board.isWorking() || !plan.isGivenUp(peers.get(asked))) {
           silent++;
         }
         asked++;

@@ -25,6 +25,8 @@ import tessera.group.api.Roster;
  * @param restoredBytes the heap that the board took when it was restored from a backup, or null
  * @param deleted true if the board has reported that it is deleted and not purged, and otherwise
  *     left out. Only listings heed it, since the board's own mark is authoritative
+ * @param regulars the servers that the board returns to, while it has {@linkplain StandInPlanner
+ *     stand-ins}. It is otherwise left out
  */
 public record BoardEntry(
     String name,
@@ -37,7 +39,8 @@ public record BoardEntry(
     boolean isClosing,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rate,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer restoredBytes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean deleted) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean deleted,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ServerId> regulars) {
   /**
    * A board with this many edits a second is placed by its load. Others are only counted, because a
    * hot server can pass their tokens away, and then spends little on them.
@@ -76,7 +79,9 @@ public record BoardEntry(
       List<ServerId> target,
       @Nullable Founding founding,
       boolean isClosing) {
-    this(name, settings, group, roster, replicas, target, founding, isClosing, null, null, null);
+    this(
+        name, settings, group, roster, replicas, target, founding, isClosing, null, null, null,
+        null);
   }
 
   public boolean isNotedDeleted() {
@@ -122,6 +127,25 @@ public record BoardEntry(
         : Stream.concat(roster.servers().stream(), newcomers().stream()).toList();
   }
 
+  /** Returns the {@link #involved} servers that hold the board only until a regular is back. */
+  public List<ServerId> standIns() {
+    return regulars == null
+        ? List.of()
+        : involved().stream().filter(server -> !isRegular(server)).toList();
+  }
+
+  /** Returns the regulars that are off the roster. They keep the history that they had. */
+  public List<ServerId> absentees() {
+    return regulars == null
+        ? List.of()
+        : regulars.stream().filter(server -> !roster.contains(server)).toList();
+  }
+
+  /** Whether the board has stand-ins, and this is one of the servers that it returns to. */
+  public boolean isRegular(ServerId server) {
+    return regulars != null && regulars.contains(server);
+  }
+
   /** Whether an accepted loss has left the board with too few copies to lose another disk. */
   boolean isExposed() {
     return roster.size() < Math.min(SAFE_SIZE, replicas) && !isClosing;
@@ -133,7 +157,7 @@ public record BoardEntry(
   }
 
   /** Returns the servers that will hold the board once any move in progress has finished. */
-  List<ServerId> intended() {
+  public List<ServerId> intended() {
     return target.isEmpty() ? roster.servers() : target;
   }
 
@@ -175,7 +199,8 @@ public record BoardEntry(
         isClosing,
         rate,
         restoredBytes,
-        deleted);
+        deleted,
+        regulars);
   }
 
   BoardEntry founded() {
@@ -190,7 +215,8 @@ public record BoardEntry(
         isClosing,
         rate,
         restoredBytes,
-        deleted);
+        deleted,
+        regulars);
   }
 
   BoardEntry boundFor(List<ServerId> servers) {
@@ -205,7 +231,24 @@ public record BoardEntry(
         isClosing,
         rate,
         restoredBytes,
-        deleted);
+        deleted,
+        regulars);
+  }
+
+  BoardEntry withRegulars(@Nullable List<ServerId> servers) {
+    return new BoardEntry(
+        name,
+        settings,
+        group,
+        roster,
+        replicas,
+        target,
+        founding,
+        isClosing,
+        rate,
+        restoredBytes,
+        deleted,
+        servers);
   }
 
   BoardEntry resized(int count) {
@@ -220,7 +263,8 @@ public record BoardEntry(
         isClosing,
         rate,
         restoredBytes,
-        deleted);
+        deleted,
+        null);
   }
 
   BoardEntry withRate(int editsPerSecond) {
@@ -236,7 +280,8 @@ public record BoardEntry(
         isClosing,
         reported,
         restoredBytes,
-        deleted);
+        deleted,
+        regulars);
   }
 
   BoardEntry withClosing(boolean closing) {
@@ -251,7 +296,8 @@ public record BoardEntry(
         closing,
         rate,
         restoredBytes,
-        deleted);
+        deleted,
+        regulars);
   }
 
   BoardEntry notedDeleted(boolean is) {
@@ -266,7 +312,8 @@ public record BoardEntry(
         isClosing,
         rate,
         restoredBytes,
-        is ? true : null);
+        is ? true : null,
+        regulars);
   }
 
   boolean isTarget(Roster other) {
@@ -275,10 +322,12 @@ public record BoardEntry(
 
   /**
    * Returns this entry with a newly installed roster. The target is cleared if it has been reached,
-   * or if the roster comes from a forced reconfiguration.
+   * or if the roster comes from a forced reconfiguration. Of the regulars, that keeps only the
+   * absentees, whose history may now be the last.
    */
   BoardEntry at(Roster installed) {
-
+    List<ServerId> kept =
+        installed.isOfSameChain(roster) ? regulars : absentees().isEmpty() ? null : absentees();
     List<ServerId> left = isTarget(installed) || installed.isDecreed() ? List.of() : target;
     return new BoardEntry(
         name,
@@ -291,6 +340,7 @@ public record BoardEntry(
         isClosing,
         rate,
         restoredBytes,
-        deleted);
+        deleted,
+        kept);
   }
 }

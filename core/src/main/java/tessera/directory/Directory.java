@@ -329,10 +329,15 @@ public final class Directory implements State, StreamedState, EraAware {
     return Collections.unmodifiableCollection(positions.values());
   }
 
-  /** How many rosters a server is on, with all its lanes. */
+  /** How many rosters a server is on or will return to, with all its lanes. */
   public int replicasOn(ServerId server) {
     LoadIndex.Host host = loads.hostOf(server);
-    return host.replicas - host.arriving + host.departing;
+    return host.replicas - host.arriving + host.departing + host.absences;
+  }
+
+  /** Whether a stand-in has this server's place on any board. */
+  public boolean isAbsentee(ServerId server) {
+    return loads.hostOf(server).absences > 0;
   }
 
   /** Returns how many servers share a board with this one, including boards that are moving. */
@@ -597,9 +602,9 @@ public final class Directory implements State, StreamedState, EraAware {
     return deletedBoards.owedBy(board);
   }
 
-  /** Whether a {@link DirectoryChange.Review} with this scope would change the board's target. */
+  /** Whether a {@link DirectoryChange.Review} with this scope would change the board's entry. */
   public boolean wantsReview(BoardEntry board, RebalanceScope scope) {
-    return boardRules().targetFor(board, scope) != null;
+    return boardRules().reviewed(board, scope) != null;
   }
 
   /** Whether the board is being founded, or must move. A move that only spreads load can wait. */

@@ -94,6 +94,7 @@ public final class ExcerptFilter {
       if (board != null) {
         boards.add(board);
         board.involved().forEach(this::includeServer);
+        board.absentees().forEach(this::includeServer);
         board.roster().lost().forEach(this::includeServer); // They may have another side of it.
       } else if (whole.isOrphan(group)) {
         boolean mayReturn = whole.isWrittenOff(group);
@@ -125,6 +126,7 @@ public final class ExcerptFilter {
   private boolean concerns(BoardEntry board) {
     return covers(board.roster().servers())
         || covers(board.target())
+        || covers(board.absentees())
         || board.isDirectory()
         || (board.isExposed() && covers(board.roster().lost()));
   }

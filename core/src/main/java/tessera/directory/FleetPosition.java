@@ -20,6 +20,7 @@ import tessera.base.ServerId;
  * @param removedMillis when it was removed, which only disk formats 8 to 10 recorded. It is
  *     likewise left out if there is no such time
  * @param fullLanes a bit for each lane from 1 on that has reported a full disk, or null for none
+ * @param wasStopped true if it is down after a clean stop, and otherwise left out
  */
 public record FleetPosition(
     ServerEntry server,
@@ -29,7 +30,8 @@ public record FleetPosition(
     boolean isDown,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFull,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long removedMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer fullLanes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer fullLanes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean wasStopped) {
   public static final int NONE = -1;
 
   /**
@@ -43,7 +45,7 @@ public record FleetPosition(
   }
 
   public FleetPosition(ServerEntry server, int number, int cell, Duty duty, boolean isDown) {
-    this(server, number, cell, duty, isDown, null, null, null);
+    this(server, number, cell, duty, isDown, null, null, null, null);
   }
 
   /** What the operator wants of a server. */
@@ -87,33 +89,51 @@ public record FleetPosition(
 
   /** Returns this record with the name, incarnation and address of a lane from 1 on. */
   FleetPosition ofLane(ServerId lane) {
-    return with(server.ofLane(lane), isDown || lane.lane() >= server.laneCount());
+    return with(server.ofLane(lane), isDown || lane.lane() >= server.laneCount(), wasStopped);
   }
 
   FleetPosition restartedAs(ServerEntry entry) {
-    return with(entry, false);
+    return with(entry, false, null);
   }
 
-  FleetPosition withDown(boolean down) {
-    return with(server, down);
+  FleetPosition withDown(boolean down, @Nullable Boolean stopped) {
+    return with(server, down, down ? stopped : null);
   }
 
   FleetPosition inCell(int other) {
-    return new FleetPosition(server, number, other, duty, isDown, isFull, removedMillis, fullLanes);
+    return new FleetPosition(
+        server, number, other, duty, isDown, isFull, removedMillis, fullLanes, wasStopped);
   }
 
   FleetPosition withRoom(int lane, boolean room) {
     if (lane == 0) {
       return new FleetPosition(
-          server, number, cell, duty, isDown, room ? null : true, removedMillis, fullLanes);
+          server,
+          number,
+          cell,
+          duty,
+          isDown,
+          room ? null : true,
+          removedMillis,
+          fullLanes,
+          wasStopped);
     }
     int bits = room ? fullLaneBits() & ~(1 << lane) : fullLaneBits() | (1 << lane);
     return new FleetPosition(
-        server, number, cell, duty, isDown, isFull, removedMillis, bits == 0 ? null : bits);
+        server,
+        number,
+        cell,
+        duty,
+        isDown,
+        isFull,
+        removedMillis,
+        bits == 0 ? null : bits,
+        wasStopped);
   }
 
-  private FleetPosition with(ServerEntry entry, boolean down) {
-    return new FleetPosition(entry, number, cell, duty, down, isFull, removedMillis, fullLanes);
+  private FleetPosition with(ServerEntry entry, boolean down, @Nullable Boolean stopped) {
+    return new FleetPosition(
+        entry, number, cell, duty, down, isFull, removedMillis, fullLanes, stopped);
   }
 
   private int fullLaneBits() {

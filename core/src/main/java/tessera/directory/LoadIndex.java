@@ -29,6 +29,9 @@ final class LoadIndex {
     /** The number of replicas that the lane will hold once all moves have finished. */
     int replicas;
 
+    /** How many of those it holds as a stand-in, less the places that it will get back. */
+    int borrowed;
+
     /** The sum of those replicas' weights, in edits a second. */
     long weight;
 
@@ -47,6 +50,11 @@ final class LoadIndex {
     /** Whether the host has come back without this lane, and so without its replicas. */
     boolean isGone() {
       return lane > 0 && lane >= host.lanes.size();
+    }
+
+    /** Returns what it will hold without stand-ins. Balancing their load would be undone soon. */
+    int regularReplicas() {
+      return replicas - borrowed;
     }
 
     boolean isDown() {
@@ -94,6 +102,9 @@ final class LoadIndex {
 
     int arriving;
     int departing;
+
+    /** The number of boards on which it is an absentee. */
+    int absences;
 
     /** How many boards it shares with each neighbour. Never iterated. */
     final Map<Host, Integer> shared = new HashMap<>();
@@ -241,6 +252,11 @@ final class LoadIndex {
     of(board.intended().get(0)).preferredSequencerCount += sign;
     board.newcomers().forEach(server -> hostOf(server).arriving += sign);
     board.leavers().forEach(server -> hostOf(server).departing += sign);
+    if (board.regulars() != null) {
+      of(board.intended()).forEach(load -> load.borrowed += sign);
+      of(board.regulars()).forEach(load -> load.borrowed -= sign);
+    }
+    board.absentees().forEach(server -> hostOf(server).absences += sign);
     List<Load> involved = of(board.involved());
     for (Load one : involved) {
       for (Load other : involved) {

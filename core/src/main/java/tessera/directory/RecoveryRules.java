@@ -155,7 +155,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
             known.isClosing() || (offered.isClosing() && !hasIssuedEraOf(copy, known)),
             known.rate(),
             known.restoredBytes(),
-            known.deleted());
+            known.deleted(),
+            hasLaterSize && offered.replicas() != known.replicas() ? null : known.regulars());
     if (offered.roster().epoch() > known.roster().epoch()) {
       merged = merged.at(offered.roster());
     }

@@ -50,7 +50,7 @@ record ServerRules(Directory directory, LoadIndex loads) {
         || position.isDown() == testify.isDown()) {
       return ChangeRejection.STALE.because("that is known, or the server has restarted");
     }
-    directory.put(hostOf(position).withDown(testify.isDown()));
+    directory.put(hostOf(position).withDown(testify.isDown(), testify.wasStopped()));
     return Optional.empty();
   }
 
@@ -99,7 +99,8 @@ record ServerRules(Directory directory, LoadIndex loads) {
               old.isDown(),
               old.isFull(),
               assign.duty() == FleetPosition.Duty.REMOVED ? assign.orderedMillis() : null,
-              old.fullLanes());
+              old.fullLanes(),
+              old.wasStopped());
       if (position.isActive()) {
         cellAssignment().join(position);
       } else {

@@ -33,8 +33,9 @@ import tessera.kept.CopyRefill;
  * for such a board if it has held a copy of it.
  *
  * <p>After each start, a server also waits for the history that it lacks, and for that of the
- * replicas which others rebuild for its {@link FormerLanes}. A replica that arrives later does not
- * take it out of its load balancer: the roster and the status wait for that copy instead.
+ * replicas which others rebuild for its {@link FormerLanes}, and for its places back from
+ * stand-ins. A replica that arrives later does not take it out of its load balancer: the roster and
+ * the status wait for that copy instead.
  *
  * <p>It waits as well for the kept copies that it may have lost ({@link CopyRefill}).
  *
@@ -207,7 +208,11 @@ final class Readiness implements DirectoryMirror.Listener {
    * Between the two steps of that move, only its target shows it.
    */
   private boolean lacksCopyOfGoneLane(BoardEntry board) {
-    ServerId lane = board.roster().laneOn(self);
+    ServerId lane =
+        board.absentees().stream()
+            .filter(self::sameHost)
+            .findAny()
+            .orElse(board.roster().laneOn(self));
     if (lane == null) {
       return board.roster().size() < board.replicas()
           && board.target().stream().anyMatch(self::sameHost)
@@ -220,6 +225,8 @@ final class Readiness implements DirectoryMirror.Listener {
   private boolean isAwaited(BoardEntry board) {
     if (lacksCopyOfGoneLane(board)) {
       formerLanes.onCopyLacking();
+      return true;
+    } else if (board.absentees().contains(self) && !hasCopiedHistory) {
       return true;
     } else if (board.isExposedWithout(self) && (identity.isDiskNew() || hasHeld(board.group()))) {
       return true;

@@ -12,6 +12,7 @@ import tessera.board.BoardTable;
 import tessera.board.HistoryCopier;
 import tessera.control.admin.CommandHandler;
 import tessera.control.fleet.CreateBoardHandler;
+import tessera.control.fleet.HistoryPlan;
 import tessera.control.survey.AuditCopies;
 import tessera.control.survey.CopyLister;
 import tessera.directory.DirectoryMirror;
@@ -62,6 +63,7 @@ final class RequestStack {
             clock,
             deadlines);
     this.resolver = new BoardResolver(mirror, directory, locations, boards, router, clock);
+    var historyPlan = new HistoryPlan(name, mirror, boards, stack.groups());
     var historyCopier =
         new HistoryCopier(
             name,
@@ -72,9 +74,10 @@ final class RequestStack {
                     request,
                     deadlineNanos,
                     reply -> answer.accept(reply.answer())),
-            lane -> mirror.directory().isGivenUp(lane),
+            historyPlan,
             clock,
             stack.metrics());
+    historyPlan.applyTo(historyCopier, clock);
     var creations =
         new CreateBoardHandler(
             config.apps(),

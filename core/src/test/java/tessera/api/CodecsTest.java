@@ -344,6 +344,7 @@ class CodecsTest {
                 List.of(new Report.Gap("north", 3, 4)),
                 SOME,
                 List.of(new Report.SlowBoard("north", SOME)),
+                SOME,
                 SOME),
             new Report.StopCheck(
                 false, 1, List.of(new Report.StopCheck.Board("north", SOME, SOME))),

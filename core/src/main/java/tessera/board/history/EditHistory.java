@@ -40,7 +40,7 @@ import tessera.log.Log;
  */
 public final class EditHistory {
   /** Is missing from when a peer's snapshot is logged until it is known where that ends. */
-  private static final long OPEN_END = Long.MAX_VALUE;
+  static final long OPEN_END = Long.MAX_VALUE;
 
   private final Group group;
   private final HistoryStore store;
@@ -62,6 +62,9 @@ public final class EditHistory {
   private long lastTrusted;
   private long discardedElsewhere;
 
+  /** What an earlier replica had trusted, for as long as this one has no state. */
+  private long lastInherited;
+
   /** Beyond this ordinal, what the replica has recorded itself may well be wrong. */
   private long lastUnrefuted = Long.MAX_VALUE;
 
@@ -72,7 +75,10 @@ public final class EditHistory {
     this.counters = counters;
     this.owner = owner;
     Ledger ledger = store.log().ledger(Log.Namespace.HISTORY, group.id().number());
-    this.stream = store.archive().open(ledger, owner);
+    ArchiveStream parked = store.parked().take(group.id());
+    this.stream = parked != null ? parked : store.archive().open(ledger, owner);
+    stream.setOwner(owner);
+    this.lastInherited = parked != null ? ParkedHistories.lastTrustedIn(parked) : 0;
     store.claim(group.id().number());
     this.former = store.formerOf(group);
     if (store.claim(LoggedHistory.copiesLedgerOf(group)) || ledger.lastIndex() > 0) {
@@ -132,6 +138,7 @@ public final class EditHistory {
 
   private void append(
       long seq, long millis, StateHash hash, long view, EditPart part, byte @Nullable [] base) {
+    lastInherited = 0;
     if (!isBeingImported(seq)) {
       stream.append(
           jumps.ordinalOf(seq),
@@ -229,7 +236,7 @@ public final class EditHistory {
     stream.protect();
     // A stream that has outlived its log knows better than the replica whose edits it has.
     stream.setLineage(lastTrusted == 0 ? Math.max(stream.lineage(), lineage()) : lineage());
-    stream.want(Ranges.of(lastTrusted, OPEN_END));
+    stream.want(Ranges.of(Math.max(lastTrusted, lastInherited), OPEN_END));
   }
 
   /** Reads the history's part of a snapshot. The result must then be told the snapshot's seq. */
@@ -265,6 +272,7 @@ public final class EditHistory {
     stream.endAt(ordinal);
     lastInSnapshot = ordinal;
     lastTrusted = ordinal;
+    lastInherited = 0;
   }
 
   /** Passes over what {@link #write} wrote, and returns only the jumps. */
@@ -315,8 +323,23 @@ public final class EditHistory {
     }
   }
 
+  /** Ends the replica's use of the history, and parks it if the server is expected back. */
+  public void close() {
+    if (stream.isBlank()
+        || upgrade != null
+        || group.isSuperseded()
+        || !store.parked().isExpectedBack(group.id())) {
+      erase();
+    } else {
+      former.erase();
+      store.parked().add(group.id(), stream);
+      onMessagesSkipped();
+    }
+  }
+
   public void erase() {
     cancelImport();
+    lastInherited = 0;
     lastTrusted = 0;
     former.erase();
     stream.erase();

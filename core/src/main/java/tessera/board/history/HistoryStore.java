@@ -18,6 +18,7 @@ import tessera.archive.ArchiveStream;
 import tessera.base.CopyRoom;
 import tessera.base.Encoder;
 import tessera.group.api.Group;
+import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
 import tessera.log.FoundHistories;
 import tessera.log.FoundHistories.Found;
@@ -46,6 +47,7 @@ public final class HistoryStore {
   private final Set<Integer> unclaimed;
 
   private final Map<Integer, List<Found>> found;
+  private final ParkedHistories parked = new ParkedHistories();
   private final ImportQueue imports;
   private final CopyRoom copyRoom;
   private final BaseMaker baseMaker;
@@ -92,7 +94,14 @@ public final class HistoryStore {
 
   /** Erases what a crash has left of erased replicas, once all others have been opened. */
   public void onRecovered() {
-    unclaimed.forEach(number -> log.ledger(Log.Namespace.HISTORY, number).erase());
+    for (int number : unclaimed) {
+      Ledger ledger = log.ledger(Log.Namespace.HISTORY, number);
+      if (number >= 0 && parked.isExpectedBack(new GroupId(number))) {
+        parked.recover(new GroupId(number), archive.open(ledger, KeptHistory.NO_OWNER));
+      } else {
+        ledger.erase();
+      }
+    }
     unclaimed.clear();
     archive.start();
   }
@@ -118,6 +127,10 @@ public final class HistoryStore {
       stream.setLineage(copy.wallMillis());
     }
     return new KeptHistory(stream, true);
+  }
+
+  public ParkedHistories parked() {
+    return parked;
   }
 
   public Archive archive() {

@@ -63,6 +63,8 @@ final class ReportBuilder {
                 removed.stream())
             .toList();
     boolean areAllCopiesMade = StopCheck.areAllCopiesMade(directory, findings);
+    List<ServerId> absentees =
+        positions.stream().map(FleetPosition::id).filter(directory::isAbsentee).toList();
     var slow = new SlowServers(analysis);
     return new Report.Fleet(
         self,
@@ -118,7 +120,8 @@ final class ReportBuilder {
             .toList(),
         slow.servers(),
         slow.boardsHeldUp(directory).limit(MAX_CHANGES_SHOWN).toList(),
-        directory.awaitedServers().isEmpty() ? null : directory.awaitedServers());
+        directory.awaitedServers().isEmpty() ? null : directory.awaitedServers(),
+        absentees.isEmpty() ? null : absentees);
   }
 
   private static int replicasOn(
@@ -189,7 +192,9 @@ final class ReportBuilder {
         state,
         board.replicas(),
         board.roster().servers(),
-        board.target());
+        board.target(),
+        null,
+        board.standIns().isEmpty() ? null : board.standIns());
   }
 
   private static Report.Server server(

@@ -141,7 +141,8 @@ final class StopCheck {
           roster.stream()
               .filter(it -> check.copies(it, board) || check.isUnknown(it, board))
               .toList();
-      if (!left.isEmpty() && roster.size() - left.size() < board.replicas()) {
+      // An absentee has the copy that a stand-in lacks.
+      if (!board.standIns().containsAll(left) && roster.size() - left.size() < board.replicas()) {
         copies.add(new Report.Copying(board.name(), left));
       }
     }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryChange;
@@ -142,9 +143,10 @@ public final class DownReporter implements DirectoryMirror.Listener {
     }
     if (requireNonNull(dueNanos.get(server)) <= clock.nanos()) {
       dueNanos.put(server, clock.nanos() + REPEAT_NANOS);
-
+      boolean wasStopped =
+          liveness.isStopping(server) && mirror.directory().format() >= Formats.STAND_INS;
       directory.submit(
-          new DirectoryChange.Testify(position.server().member(), true),
+          new DirectoryChange.Testify(position.server().member(), true, wasStopped ? true : null),
           outcome -> {
             if (DirectoryClient.seqOf(outcome) == 0) {
               dueNanos.replace(

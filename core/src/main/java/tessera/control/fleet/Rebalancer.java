@@ -5,9 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import tessera.api.Event;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -50,7 +49,7 @@ public final class Rebalancer implements DirectoryMirror.Listener {
   private final BoardTable boards;
   private final Clock clock;
   private final Clock.Timer timer;
-  private final Map<ServerId, Long> downSinceNanos = new TreeMap<>();
+  private final AbsenceTracker absences;
   private int servers;
   private long lastGrowthNanos;
   private long growingSinceNanos;
@@ -80,6 +79,7 @@ public final class Rebalancer implements DirectoryMirror.Listener {
     this.directory = directory;
     this.boards = boards;
     this.clock = clock;
+    this.absences = new AbsenceTracker(settings.standInAfterNanos());
     this.timer = clock.timer(this::step);
 
     boards.addListener(
@@ -92,11 +92,7 @@ public final class Rebalancer implements DirectoryMirror.Listener {
 
   @Override
   public void onPositionChanged(FleetPosition position) {
-    if (position.isDown()) {
-      downSinceNanos.putIfAbsent(position.id(), clock.nanos());
-    } else {
-      downSinceNanos.remove(position.id());
-    }
+    absences.onPositionChanged(position, clock.nanos());
     if (servers != mirror.directory().positions().size()) {
       servers = mirror.directory().positions().size();
       noteGrowth();
@@ -163,25 +159,27 @@ public final class Rebalancer implements DirectoryMirror.Listener {
 
   /** Prepares a pass. Returns false if nothing has changed since the previous one. */
   private boolean beginPass() {
-    boolean mayReplace =
-        !downSinceNanos.isEmpty()
-            && !mirror.directory().hasOutage()
-            && !mirror.directory().isReplacementPaused();
-    var dead = new ArrayList<ServerId>();
-    downSinceNanos.forEach(
-        (server, sinceNanos) -> {
-          if (mayReplace
-              && mirror.directory().replicasOn(server) > 0
-              && isPast(sinceNanos + settings.replaceAfterNanos())) {
-            dead.add(server);
-          }
-        });
+    Directory copy = mirror.directory();
+    boolean isAnyDown = absences.isAnyDown();
+    boolean mayReplace = isAnyDown && !copy.hasOutage() && !copy.isReplacementPaused();
+    List<ServerId> dead =
+        mayReplace
+            ? absences.downFor(settings.replaceAfterNanos(), this::isPast).stream()
+                .filter(server -> copy.replicasOn(server) > 0)
+                .toList()
+            : List.of();
     boolean isCalm =
         isPast(
             Math.min(
                 lastGrowthNanos + settings.calmNanos(),
                 growingSinceNanos + MAX_GROWTH_PERIODS * settings.calmNanos()));
-    var next = new RebalanceScope(dead, isCalm && (mayReplace || downSinceNanos.isEmpty()));
+    var next =
+        new RebalanceScope(
+            dead,
+            isCalm && (mayReplace || !isAnyDown),
+            copy.format() >= Formats.STAND_INS
+                ? absences.absences(!copy.isReplacementPaused(), this::isPast)
+                : null);
     boolean awaitedSeeds = awaitsSeeds;
     awaitsSeeds = isSeedAwaited();
     boolean isWorthIt = hasNews || !next.equals(scope) || awaitsSeeds != awaitedSeeds;

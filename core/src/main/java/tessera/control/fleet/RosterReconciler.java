@@ -241,7 +241,11 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
     }
     task.invitedSinceNanos =
         newcomers.isEmpty() ? Clock.NEVER : Math.min(task.invitedSinceNanos, clock.nanos());
-    MoveNeed need = needOf(replica.group(), task);
+    // A stand-in is a precaution, and so takes none of a server's reserve.
+    MoveNeed need =
+        newcomers.stream().anyMatch(board.standIns()::contains)
+            ? MoveNeed.NONE
+            : needOf(replica.group(), task);
     // A learner that another member has invited may itself have taken the room that is missing.
     if (replica.reserveRoomOn(newcomers, need)
         || newcomers.stream().allMatch(replica.group()::isReadyToJoin)) {

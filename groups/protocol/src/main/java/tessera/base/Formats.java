@@ -172,6 +172,9 @@ public final class Formats {
   /** An edit of one board can name the {@code seq} at which alone it applies. */
   public static final int SEQ_GUARDS = 13;
 
+  /** A board takes a stand-in for a member that is away, and that member keeps its history. */
+  public static final int STAND_INS = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -89,13 +89,18 @@ public final class StatusCommand implements Callable<Integer> {
     if (status.path("moving").asInt() > 0) {
       System.out.println(status.path("moving").asInt() + " boards are moving now.");
     }
+    if (!status.path("absentees").isEmpty()) {
+      System.out.printf(
+          "Stand-ins have places of %s, and give them back without a command.%n",
+          TextTable.text(status.path("absentees")));
+    }
     if (status.path("replacementPaused").asBoolean()) {
       System.out.println(
           "Servers that are down are not replaced until `tessera server resume-replacement`.");
     }
     if (status.path("repairPaused").asBoolean()) {
       System.out.println(
-          "Over a quarter of the servers are down, so none is replaced unasked."
+          "Over a quarter of the servers are down, so none is replaced for good unasked."
               + " If they are gone for good, use `tessera server remove`.");
     }
   }

@@ -88,9 +88,13 @@ final class AllClearTest extends HistoryScenario {
         .isFalse();
   }
 
-  @Test
-  void aServerThatReturnsEmptyAfterARepairIsReadyOnlyWhenTheRepairHasTheHistory() {
-    begin(THREE.withSmallSettings().with(FleetSettings.DEFAULT));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatReturnsEmptyAfterARepairIsReadyOnlyWhenTheRepairHasTheHistory(
+      boolean hasStandIn) {
+    FleetSettings settings = FleetSettings.DEFAULT;
+    FleetSettings onlyRepairs = settings.withStandInsAfter(settings.replaceAfterNanos());
+    begin(THREE.withSmallSettings().with(hasStandIn ? settings : onlyRepairs));
     board = fleet.requestBoard("not-pinned", 3, List.of());
     fleet.runUntil(board::isCreated);
     ServerId lost = Collections.max(board.roster());
@@ -103,7 +107,7 @@ final class AllClearTest extends HistoryScenario {
       fleet.runFor(ofSeconds(1));
     }
     assertThat(board.roster()).doesNotContain(lost);
-    assertThat(status().copying()).isNotEmpty();
+    assertThat(hasStandIn ? status().absentees() : status().copying()).isNotEmpty();
 
     fleet.restart(lost);
     for (int polls = 0; polls < 3_000 && !fleet.server(lost).isReady(); polls++) {

@@ -85,11 +85,15 @@ public record FleetLayout(
     return new ServerId(Character.toString('A' + index));
   }
 
+  static String zone(int index) {
+    return "zone-" + index % ZONES;
+  }
+
   NodeConfig config(int index) {
     return new NodeConfig(
         name(index),
         address(index),
-        "zone-" + index % ZONES,
+        zone(index),
         IntStream.range(0, seeds).mapToObj(FleetLayout::address).toList(),
         SECRET,
         List.of(new ObservedApp(new BerthPlanApp())),

@@ -163,6 +163,15 @@ public final class SimulatedFleet {
     return List.copyOf(servers.keySet());
   }
 
+  /** Returns the servers of this one's zone. */
+  public List<ServerId> zoneOf(ServerId server) {
+    List<ServerId> all = serverIds();
+    return all.stream()
+        .filter(
+            it -> FleetLayout.zone(all.indexOf(it)).equals(FleetLayout.zone(all.indexOf(server))))
+        .toList();
+  }
+
   public List<ServerId> seeds() {
     return serverIds().subList(0, layout.seeds());
   }

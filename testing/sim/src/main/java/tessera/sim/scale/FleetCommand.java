@@ -41,6 +41,11 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "N", description = "Simulated, for each phase (2).")
   private int seconds = 2;
 
+  // Off because it adds some 20 simulated seconds to a run of 10. Turn it on to time the directory
+  // under a zone's stand-ins, as in journal/decisions/stand-ins.md.
+  @Option(names = "--stand-ins", description = "Goes on until the lost zone has stand-ins.")
+  private boolean awaitsStandIns;
+
   @Option(names = "--seed", paramLabel = "S", description = "It decides the whole run (1).")
   private long seed = 1;
 
@@ -83,6 +88,7 @@ public final class FleetCommand implements Callable<Integer> {
                   seed,
                   threads,
                   FleetSettings.DEFAULT.keepers()),
+              awaitsStandIns,
               news ->
                   System.err.printf(
                       "%5d s  %s%n", (System.nanoTime() - startNanos) / SECONDS, news));

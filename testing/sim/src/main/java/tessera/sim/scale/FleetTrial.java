@@ -11,6 +11,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
 
 /**
  * Runs one fleet at its share of the peak load through four phases: no faults, a paused server, a
@@ -52,6 +55,7 @@ final class FleetTrial {
   private final List<WatchChecker> watchers = new ArrayList<>();
   private final List<TrialPhase> phases = new ArrayList<>();
   private final Figures figures = new Figures();
+  private long zoneLostNanos;
 
   private FleetTrial(
       Plan plan, LockstepCluster fleet, SplittableRandom random, Consumer<String> progress) {
@@ -71,12 +75,20 @@ final class FleetTrial {
    * Runs a trial. It throws if an answer is wrong, replicas disagree or an edit never completes.
    */
   static Figures run(Plan plan, Consumer<String> progress) {
+    return run(plan, false, progress);
+  }
+
+  /** With {@code awaitsStandIns}, the fleet then runs without load until they are in place. */
+  static Figures run(Plan plan, boolean awaitsStandIns, Consumer<String> progress) {
     var random = new SplittableRandom(plan.seed);
     try (var fleet = new LockstepCluster(plan, random.split())) {
       var trial = new FleetTrial(plan, fleet, random, progress);
       trial.open();
       trial.runPhases();
       trial.check();
+      if (awaitsStandIns) {
+        trial.awaitStandIns();
+      }
       return trial.figures;
     }
   }
@@ -119,6 +131,7 @@ final class FleetTrial {
     // would leave some boards without a majority.
     SimulatedMachine dead = workload.boards().get(1).preferred();
     kill("death", List.of(dead));
+    zoneLostNanos = fleet.timeline().nanos();
     kill("zone", fleet.machines().stream().filter(one -> one.zone().equals(dead.zone())).toList());
   }
 
@@ -148,6 +161,20 @@ final class FleetTrial {
         () -> watchers.stream().allMatch(WatchChecker::hasSeenAll));
     ReplicaCheck.awaitAgreement(fleet, workload.boards());
     phases.forEach(TrialPhase::recordLatencies);
+  }
+
+  private void awaitStandIns() {
+    Directory directory = fleet.running().get(0).node().directory();
+    Predicate<BoardEntry> canSpareOne =
+        board ->
+            board.roster().servers().stream().filter(id -> fleet.machine(id).isRunning()).count()
+                > board.roster().majority();
+    fleet.runUntil(
+        "a spare member on every board", () -> directory.boards().stream().allMatch(canSpareOne));
+    figures.put("zone.seconds_to_stand_ins", (fleet.timeline().nanos() - zoneLostNanos) / 1e9);
+    figures.put(
+        "zone.stand_ins", directory.boards().stream().mapToInt(it -> it.standIns().size()).sum());
+    ReplicaCheck.awaitAgreement(fleet, workload.boards());
   }
 
   private void startWatchers() {

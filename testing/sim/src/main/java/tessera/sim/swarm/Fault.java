@@ -70,7 +70,9 @@ enum Fault {
   UNREADABLE_WRITE(UnreadableWrites::onOneDisk),
   RECOVERING_WRITES(UnreadableWrites::untilTheyRecover),
   ABANDONED_WRITES(UnreadableWrites::untilTheyAreGivenUp),
-  UPGRADE(Upgrades::upgradeAll);
+  UPGRADE(Upgrades::upgradeAll),
+  LOST_SERVER(Outages::loseServer),
+  LOST_ZONE(Outages::loseZone);
 
   /** The operator's commands, weighted towards those that change a roster. */
   static final List<Fault> ORDERS =

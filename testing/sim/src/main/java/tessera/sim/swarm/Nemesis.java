@@ -26,6 +26,13 @@ final class Nemesis {
   void start() {
     fleet.network().setConditions(swarm.conditions());
     fleet.servers().forEach(context::keepImage);
+    if (swarm.hasOutages()) {
+      context.later(
+          random.below(swarm.faultGapNanos()),
+          () ->
+              (random.oneIn(3) ? Fault.LOST_SERVER : Fault.LOST_ZONE)
+                  .inject(context, fleet.server(anyVictim())));
+    }
     if (swarm.roughStart()) {
       armTrigger();
     }

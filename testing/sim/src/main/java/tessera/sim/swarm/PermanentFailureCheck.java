@@ -28,10 +28,14 @@ final class PermanentFailureCheck {
   private final RandomChoices random;
   private final LivenessCheck livenessCheck;
 
+  /** A fleet with outages waits for longer than the others, so that its stand-ins last. */
+  private final long patienceNanos;
+
   PermanentFailureCheck(SimulatedFleet fleet, Swarm swarm, RandomChoices random) {
     this.fleet = fleet;
     this.random = random;
     this.livenessCheck = new LivenessCheck(fleet, swarm, random);
+    this.patienceNanos = swarm.hasOutages() ? swarm.layout().fleet().replaceAfterNanos() : 0;
   }
 
   /** Runs the check. Afterwards all faults are repaired and the fleet has settled. */
@@ -79,7 +83,7 @@ final class PermanentFailureCheck {
 
   private void awaitRepair(ServerId dead) {
     fleet.crash(dead);
-    fleet.runFor(REPAIR_TIME);
+    fleet.runFor(REPAIR_TIME.plusNanos(patienceNanos));
     ServerId via = random.pick(without(fleet.serverIds(), List.of(dead)));
     var status = (Report.Fleet) fleet.ask(new Command.Status(), via);
     long able =

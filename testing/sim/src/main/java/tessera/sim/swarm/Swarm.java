@@ -200,6 +200,47 @@ record Swarm(
         blackout);
   }
 
+  /**
+   * Returns the same swarm with servers and zones that stay away until boards take stand-ins,
+   * unless it is meant for one intricate fault. The other faults mostly come while a roster
+   * changes.
+   */
+  Swarm withOutages(RandomChoices random) {
+    if (faults.size() == 1) {
+      return this;
+    }
+    var all = new ArrayList<>(faults);
+    all.addAll(Collections.nCopies(1 + faults.size() / 8, Fault.LOST_ZONE));
+    all.addAll(Collections.nCopies(faults.size() / 12, Fault.LOST_SERVER));
+    long replaceAfterNanos =
+        random.oneIn(2) ? random.scaled(2 * SECONDS, 30 * SECONDS) : 120 * SECONDS;
+    FleetSettings settings =
+        new FleetSettings(replaceAfterNanos, random.scaled(500 * MILLIS, 20 * SECONDS))
+            .withStandInsAfter(random.scaled(10 * MILLIS, 1 * SECONDS));
+    int servers = Math.max(layout.servers(), random.pick(List.of(4, 5, 6, 6, 7, 9)));
+    long runNanos = random.scaled(40 * SECONDS, 100 * SECONDS);
+    var cues = new ArrayList<>(triggerPoints);
+    cues.addAll(random.some(random.between(1, 4), TriggerPoint.OF_ROSTERS));
+    return new Swarm(
+        new FleetLayout(servers, layout.seeds(), layout.small(), settings),
+        replicas.stream().map(size -> Math.min(size, servers - 1)).toList(),
+        roughStart,
+        lateBoards,
+        runNanos,
+        runNanos / random.scaled(100, 2 * MOST_REQUESTS),
+        movePercent,
+        conditions,
+        all,
+        cues,
+        runNanos / random.between(4, 16),
+        Math.min(longestOutageNanos, 3 * SECONDS),
+        blackout);
+  }
+
+  boolean hasOutages() {
+    return faults.contains(Fault.LOST_ZONE);
+  }
+
   /** Returns the same swarm with slow links and disks, unless its one fault needs a quiet fleet. */
   Swarm withSlowness() {
     var all = new ArrayList<>(faults);

@@ -43,6 +43,7 @@ enum Promise {
   CUT_OFF("status and accept-loss through a cut-off server leave a healthy board alone"),
   REPLACED("a server that goes on after it was replaced forks no board"),
   PACED_WIPES("disks that are replaced as /readyz allows lose nothing, also amid drains"),
+  STAND_INS("a zone that flaps, and a power cut beside it, lose nothing and need no operator"),
   FULL_DISK("full disks lose nothing, and servers recover when there is room"),
   SMALL_HEAP("large boards and hostile clients on small heaps lose nothing"),
   RECOVERY("no server dies, and everything works once faults stop"),

@@ -89,7 +89,9 @@ public final class Cluster implements AutoCloseable {
 
   /** Configures a cluster at the same addresses and another port, with no automatic moves. */
   Cluster another(Path elsewhere, int size) throws IOException {
-    return new Cluster(launcher.script(), elsewhere, subnet, 0, size, MOVE_NEVER_SECONDS);
+    var cluster = new Cluster(launcher.script(), elsewhere, subnet, 0, size, MOVE_NEVER_SECONDS);
+    cluster.servers.forEach(server -> server.setOption("--stand-in-after", MOVE_NEVER_SECONDS));
+    return cluster;
   }
 
   private static boolean isFree(String host, int port) {

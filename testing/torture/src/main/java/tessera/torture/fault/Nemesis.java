@@ -155,6 +155,7 @@ public final class Nemesis {
         new Episode("replaced server returns", true, returning::replace),
         new Episode("lost servers return", true, returning::declareLost),
         new Episode("wipe when ready", true, returning::wipeWhenReady),
+        new Episode("zone flaps", true, new ZoneOutage(cluster, recorder, seed)::play),
         new Episode("full disks", true, shortages::fillDisks),
         new Episode("small heaps", true, shortages::fillHeaps),
         new Episode("narrow link", true, () -> behindNarrowLink(() -> choices.sleep(4_000, 8_000))),

@@ -162,7 +162,15 @@ final class Server {
 
   /** From its next start, the cluster knows it by the other's name. The record does not. */
   synchronized void takeNameOf(Server other) {
-    command.set(command.indexOf("--name") + 1, other.name);
+    setOption("--name", other.name);
+  }
+
+  /** From its next start, the server has this value for an option. */
+  synchronized void setOption(String option, Object value) {
+    if (!command.contains(option)) {
+      command.addAll(List.of(option, ""));
+    }
+    command.set(command.indexOf(option) + 1, value.toString());
   }
 
   /** From its next start, the server reads a wall clock that {@link #setClock} can move. */

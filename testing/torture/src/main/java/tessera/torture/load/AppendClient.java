@@ -68,7 +68,15 @@ public final class AppendClient implements AutoCloseable {
 
   /** Asks once for a board, which the background load also edits if it was granted. */
   public Exchange make(String server, String board, List<String> roster) {
-    var answer = put(Action.MAKE, server, board, board, roster);
+    return noted(board, put(Action.MAKE, server, board, board, roster.size(), roster));
+  }
+
+  /** Makes a board that is pinned to no server. */
+  public Exchange make(String server, String board, int replicas) {
+    return noted(board, put(Action.MAKE, server, board, board, replicas, List.of()));
+  }
+
+  private Exchange noted(String board, Exchange answer) {
     if (answer.is("ok") && !boards.contains(board)) {
       boards.add(board);
     }
@@ -77,13 +85,15 @@ public final class AppendClient implements AutoCloseable {
 
   /** Asks for an existing board with other settings. */
   public Exchange makeRival(String server, String board, List<String> roster) {
-    return put(Action.MAKE_RIVAL, server, board, "the rival of " + board, roster);
+    return put(Action.MAKE_RIVAL, server, board, "the rival of " + board, roster.size(), roster);
   }
 
   private Exchange put(
-      Action action, String server, String board, String name, List<String> roster) {
-    var settings = Json.object().put("app", "json").put("replicas", roster.size());
-    settings.set("servers", Json.array(roster));
+      Action action, String server, String board, String name, int replicas, List<String> roster) {
+    var settings = Json.object().put("app", "json").put("replicas", replicas);
+    if (!roster.isEmpty()) {
+      settings.set("servers", Json.array(roster));
+    }
     settings.putObject("init").put("name", name).putArray("list");
     return ask(action, board, server, "PUT", "/v1/boards/" + board, settings);
   }

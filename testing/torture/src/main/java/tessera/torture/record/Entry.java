@@ -175,6 +175,7 @@ public sealed interface Entry {
       CUT_OFF,
       REPLACED,
       PACED_WIPES,
+      STAND_INS,
       FULL_DISK,
       SMALL_HEAP
     }
