@@ -37,12 +37,24 @@ If a majority of a board is lost for good while a stand-in has no history, the a
 
 ## Results
 
-RESULTS
+Nine servers, 225 boards and the load generator shared three cores of a busy machine, so only the counts and the seconds mean anything. These are single runs.
+
+| | before | with stand-ins |
+| --- | --- | --- |
+| Every board can spare a member after a zone's loss | never | after 27 s, and 26 s in another run |
+| Boards that wait for an operator after the power cut | 103 | 0 |
+| Longest wait of an edit at the power cut | 30 s, until `vouch` | 0.25 s |
+| Longest wait while the zone is lost | 0.46 s | 2.7 s, while the three cores made the stand-ins |
+| `remove` of the zone, until full strength | 9 s | 8 s |
+
+In a model of the directory alone, 800 servers with 20,000 boards took over 15,000 stand-ins and gave them back. With the making of the boards, that took 6 s of one core (`StandInPlannerTest`).
 
 ## What went wrong on the way
 
 A parked history was first reviewed only when its board's entry changed or went. Seed 5000001588 left one behind: a lane's new excerpt had dropped the entry, and the board's deletion then arrived without one. All parked histories are now reviewed after each change of the directory.
 
 Load balancing at first counted a returning server as empty, and filled it with other boards in the 5 s before it got its own back. Those boards then moved again. A rolling reboot of six servers changed one roster 14 times in four minutes. Balancing now counts each server's regular places.
+
+The first run of the torture's `zone flaps` left one board with a stand-in for good. Its stand-in was reported down for a moment, so the directory cancelled the swap and forgot the regulars, just as the group added that server. The roster was then trimmed like any other. We had seen this race, and had judged it too rare to handle. A roster that is one too large beside a missing member now gets its regulars back.
 
 A scenario that deleted the history's files on both regulars, one after the other, failed to lose anything. The stand-in had copied them in between, as it should.

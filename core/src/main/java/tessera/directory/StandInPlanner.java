@@ -52,6 +52,22 @@ record StandInPlanner(LoadIndex loads) {
     return board.withRegulars(isOver ? null : regulars.stream().map(load -> load.id).toList());
   }
 
+  /**
+   * A group may add a stand-in just as its swap is cancelled and forgotten. The roster is then too
+   * large, and would lose its missing member for good. The last server is the one that was added.
+   */
+  BoardEntry afterLateStep(BoardEntry board, @Nullable Absences absences) {
+    List<ServerId> servers = board.roster().servers();
+    return absences != null
+            && board.regulars() == null
+            && board.target().isEmpty()
+            && board.settings().pinned().isEmpty()
+            && servers.size() == board.replicas() + 1
+            && ServerId.hostsOf(servers).stream().anyMatch(absences.missing()::contains)
+        ? board.withRegulars(servers.subList(0, board.replicas()))
+        : board;
+  }
+
   /** Returns the swap that a board at rest should make, or null. */
   @Nullable Swap swapFor(BoardEntry board, Absences absences) {
     if ((board.regulars() == null && absences.missing().isEmpty())

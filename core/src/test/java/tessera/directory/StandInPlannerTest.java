@@ -55,6 +55,28 @@ class StandInPlannerTest {
   }
 
   @Test
+  void aStandInThatJoinsAfterItsSwapWasCancelledIsStillAStandIn() {
+    fleet.growTo(6);
+    BoardEntry board = fleet.make(new BoardSettings("app", 3, "", List.of(), ""));
+    ServerId missing = board.roster().server(0);
+    var absences = new Absences(List.of(missing), List.of());
+    fleet.kill(missing);
+    fleet.review(new RebalanceScope(List.of(), false, absences));
+    BoardEntry swapping = fleet.board(board.name());
+    ServerId standIn = swapping.standIns().get(0);
+    fleet.kill(standIn);
+    fleet.review(new RebalanceScope(List.of(), false, absences));
+    assertThat(fleet.board(board.name()).regulars()).isNull();
+
+    revive(standIn);
+    fleet.install(swapping);
+    settle(absences);
+
+    assertThat(fleet.board(board.name()).absentees()).containsExactly(missing);
+    assertThat(fleet.board(board.name()).standIns()).containsExactly(standIn);
+  }
+
+  @Test
   void anAbsenteeReturnsInPlaceOfAnotherMemberThatIsMissing() {
     fleet.growTo(6);
     BoardEntry board = fleet.make(new BoardSettings("app", 3, "", List.of(), ""));
