@@ -117,6 +117,7 @@
 - [The deterministic simulator](simulator.md)
 - [Handling a server that is alive but slow](slow-servers.md)
 - [A sole seed skips group numbers](sole-seed-skips-group-numbers.md)
+- [A board without a spare member takes a stand-in at once](stand-ins.md)
 - [Liveness bugs: boards that stalled under lasting faults](standstills.md)
 - [A view change waits only for a quorum](stragglers.md)
 - [Surveying every replica before a loss is accepted](surveying-before-a-loss.md)
