@@ -60,6 +60,12 @@ final class BlockCodec {
     out.raw(scratch, contentBytes, end - contentBytes);
   }
 
+  /** Appends a sound block to {@code out} as it is, with the checksum for its new place. */
+  static void move(byte[] block, int place, Encoder out) {
+    ByteBuffer.wrap(block).putInt(0, checksumOf(block, 0, block.length, place));
+    out.raw(block, 0, block.length);
+  }
+
   private void makeRoom(int bytes) {
     if (scratch.length < bytes) {
       scratch = new byte[bytes + bytes / 4];
@@ -71,7 +77,7 @@ final class BlockCodec {
     if (!isSound(block, place)) {
       throw new MalformedException("a block fails its checksum");
     }
-    int length = ByteBuffer.wrap(block).getInt(Integer.BYTES);
+    int length = contentBytesOf(block);
     if (length < 0 || length > MAX_BYTES) {
       throw new MalformedException("a block is too large");
     }
@@ -88,6 +94,10 @@ final class BlockCodec {
     } catch (ZstdException e) {
       throw new MalformedException("a block cannot be decompressed: " + e.getMessage());
     }
+  }
+
+  static int contentBytesOf(byte[] block) {
+    return ByteBuffer.wrap(block).getInt(Integer.BYTES);
   }
 
   static boolean isSound(byte[] block, int place) {

@@ -1,11 +1,14 @@
 package tessera.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces consecutive packs, or a single one, by a new pack. It leaves out entries that are
@@ -38,7 +41,7 @@ final class Merge implements Task {
 
   /**
    * Returns the next merge, or the rewriting of a damaged pack. Only small packs of one generation
-   * are merged, so on a busy server an entry is compressed twice in its life.
+   * are merged, so on a busy server an entry is compressed at most twice in its life.
    */
   static Optional<Merge> due(PackStore store, ArchiveSettings settings, Room room)
       throws IOException {
@@ -110,36 +113,72 @@ final class Merge implements Task {
 
   /** Copies from the input's run until another input is ahead of it, and counts the bytes. */
   private long copyFrom(Input input) throws IOException {
-    long bytes = 0;
     Input rival = inputs.peek();
-    do {
-      Entry entry = input.entries.get(input.index++);
-      if ((input.stream != lastStream || entry.ordinal() != lastOrdinal)
-          && (input.outdated.isEmpty() || !input.outdated.contains(entry.ordinal()))) {
-        writer.add(input.stream, entry);
-        lastStream = input.stream;
-        lastOrdinal = entry.ordinal();
-      }
-      bytes += entry.length();
-    } while (input.index < input.entries.size() && (rival == null || input.compareTo(rival) < 0));
+    long bytes = mayKeepBlock(input, rival) ? copyBlock(input) : copyEntries(input, rival);
     offer(input);
     return bytes;
   }
 
+  /** Whether the run fills a block that is not small, and all of it comes next. */
+  private boolean mayKeepBlock(Input input, @Nullable Input rival) {
+    Run run = input.run();
+    return writer.isWorthKeeping(run)
+        && input.next == run.after() + 1
+        && !isWritten(input)
+        && input.outdated.isEmpty()
+        && (rival == null || rival.run().stream() != run.stream() || rival.next > run.last());
+  }
+
+  private long copyBlock(Input input) throws IOException {
+    Run run = input.run();
+    Optional<byte[]> stored = input.pack.storedFormOf(run.block());
+    if (stored.isPresent()) {
+      writer.addBlock(run, stored.get());
+      lastStream = run.stream();
+      lastOrdinal = run.last();
+    }
+    input.next = run.last() + 1;
+    return stored.map(BlockCodec::contentBytesOf).orElse(0);
+  }
+
+  private long copyEntries(Input input, @Nullable Input rival) throws IOException {
+    Run run = input.run();
+    if (input.entries.isEmpty()) {
+      input.entries = input.cursor.entriesOf(run);
+    }
+    if (input.entries.isEmpty()) { // The block is damaged.
+      input.next = run.last() + 1;
+      return run.block().length();
+    }
+    long bytes = 0;
+    do {
+      Entry entry = input.entries.get((int) (input.next - run.after() - 1));
+      if (!isWritten(input) && (input.outdated.isEmpty() || !input.outdated.contains(input.next))) {
+        writer.add(run.stream(), entry);
+        lastStream = run.stream();
+        lastOrdinal = input.next;
+      }
+      bytes += entry.length();
+    } while (++input.next <= run.last() && (rival == null || input.compareTo(rival) < 0));
+    return bytes;
+  }
+
+  private boolean isWritten(Input input) {
+    return input.run().stream() == lastStream && input.next == lastOrdinal;
+  }
+
   /** Queues the input at its next wanted entry, if it has one. */
   private void offer(Input input) throws IOException {
-    while (input.index >= input.entries.size()) {
+    while (input.run == null || input.next > input.run.last()) {
       Run run = input.cursor.nextOfAll();
       if (run == null) {
         return;
       }
-      long floor = floors.applyAsLong(run.stream());
-      if (run.last() > floor) {
-        input.stream = run.stream();
-        input.outdated = store.successorsOf(run.stream()).outdatedIn(input.pack);
-        input.entries = input.cursor.entriesOf(run);
-        input.index = (int) Math.max(0, floor - run.after());
-      }
+      input.run = run;
+      input.next =
+          Math.min(Math.max(run.after(), floors.applyAsLong(run.stream())), run.last()) + 1;
+      input.outdated = store.successorsOf(run.stream()).outdatedIn(input.pack);
+      input.entries = List.of();
     }
     inputs.add(input);
   }
@@ -148,10 +187,12 @@ final class Merge implements Task {
     final Pack pack;
     final PackCursor cursor;
     final int age;
-    long stream;
+    @Nullable Run run;
+    long next;
     Ranges outdated = Ranges.NONE;
+
+    /** Those of the run, once they are needed. */
     List<Entry> entries = List.of();
-    int index;
 
     Input(Pack pack, int age) {
       this.pack = pack;
@@ -159,13 +200,14 @@ final class Merge implements Task {
       this.age = age;
     }
 
+    Run run() {
+      return requireNonNull(run);
+    }
+
     @Override
     public int compareTo(Input other) {
-      int order = Long.compare(stream, other.stream);
-      if (order == 0) {
-        order =
-            Long.compare(entries.get(index).ordinal(), other.entries.get(other.index).ordinal());
-      }
+      int order = Long.compare(run().stream(), other.run().stream());
+      order = order != 0 ? order : Long.compare(next, other.next);
       return order != 0 ? order : Integer.compare(age, other.age);
     }
   }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -208,7 +209,15 @@ final class Pack {
 
   /** Verifies a block's checksum. */
   void check(Block block) throws IOException {
-    isDamaged |= !BlockCodec.isSound(bytesOf(block), name.placeOf(block.offset));
+    var unused = storedFormOf(block);
+  }
+
+  /** Returns a block as it is stored, unless it is damaged. */
+  Optional<byte[]> storedFormOf(Block block) throws IOException {
+    byte[] stored = bytesOf(block);
+    boolean isSound = BlockCodec.isSound(stored, name.placeOf(block.offset));
+    isDamaged |= !isSound;
+    return isSound ? Optional.of(stored) : Optional.empty();
   }
 
   private void tryToRead(Block block) {

@@ -194,9 +194,7 @@ final class PackStore {
     PackWriter writer = writer(new PackName(lastBatch + 1, lastBatch + 1), level);
     try {
       for (long stream : buffer.streams()) {
-        for (Entry entry : buffer.entriesOf(stream)) {
-          writer.add(stream, entry);
-        }
+        writer.addAll(stream, buffer.entriesOf(stream));
       }
       writer.finish().ifPresent(all::add);
       return new Added(++lastBatch, corrected);

@@ -9,12 +9,24 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 
-/** Writes a {@link Pack}. The entries must come in the order of their streams and ordinals. */
+/**
+ * Writes a {@link Pack}. The entries must come in the order of their streams and ordinals.
+ *
+ * <p>A long run of one stream gets blocks of its own, which are always compressed well. A {@link
+ * Merge} copies those as they are, so a busy stream's entries are compressed only once.
+ */
 final class PackWriter {
   /** About what a run takes in a compressed page of the index. */
   private static final int INDEX_BYTES_PER_RUN = 20;
 
   private static final int BLOCK_BYTES_PER_RUN_ON_A_PAGE = 512;
+
+  /**
+   * A run is long from a quarter of a block on. Alone, it compresses 5% worse than a full block.
+   */
+  private static final int LONG_RUNS_PER_BLOCK = 4;
+
+  private static final int USUAL_COMPRESSION = 3;
 
   /** A run in the block that is being filled. */
   private static final class OpenRun {
@@ -54,6 +66,46 @@ final class PackWriter {
     this.blockBytes = blockBytes;
   }
 
+  /** Adds all of a stream's entries. */
+  void addAll(long stream, List<Entry> entries) throws IOException {
+    long bytes = 0;
+    for (Entry entry : entries) {
+      bytes += entry.length();
+    }
+    boolean isLong = bytes >= blockBytes / LONG_RUNS_PER_BLOCK;
+    // Equal blocks leave no short rest.
+    long evenBytes = isLong ? bytes / (1 + bytes / blockBytes) : blockBytes;
+    if (isLong) {
+      endRuns();
+    }
+    for (Entry entry : entries) {
+      add(stream, entry);
+      if (columns.size() >= evenBytes) {
+        endRuns();
+      }
+    }
+    if (isLong) {
+      endRuns();
+    }
+  }
+
+  /** Adds a run of another pack, given the block that has nothing else. */
+  void addBlock(Run run, byte[] stored) throws IOException {
+    endRuns();
+    int start = unwritten.size();
+    BlockCodec.move(stored, name.placeOf(writtenBytes + start), unwritten);
+    list(run.in(blockFrom(start)));
+  }
+
+  /**
+   * Returns whether the run has all the bytes of its block, and that is about as large as a long
+   * run makes it. Small blocks would be compressed better together.
+   */
+  boolean isWorthKeeping(Run run) {
+    return run.storedBytes() == run.block().length() + INDEX_BYTES_PER_RUN
+        && run.block().length() >= blockBytes / LONG_RUNS_PER_BLOCK / USUAL_COMPRESSION;
+  }
+
   void add(long stream, Entry entry) throws IOException {
     OpenRun run = openRuns.isEmpty() ? null : openRuns.get(openRuns.size() - 1);
     if (run == null || run.stream != stream || run.after + run.count + 1 != entry.ordinal()) {
@@ -78,7 +130,9 @@ final class PackWriter {
     }
     content.number(Formats.FIRST_VERSIONED).list(pages, Pack.Page::write);
     byte[] trailer =
-        ByteBuffer.allocate(Integer.BYTES).putInt(endBlock(List.of(content)).length()).array();
+        ByteBuffer.allocate(Integer.BYTES)
+            .putInt(endBlock(List.of(content), level).length())
+            .array();
     unwritten.raw(trailer, 0, trailer.length);
     write().commit();
     return Optional.of(new Pack(folder, codec, name, writtenBytes));
@@ -96,18 +150,21 @@ final class PackWriter {
       return;
     }
     long contentBytes = columns.size();
-    Pack.Block block = endBlock(columns.parts());
+    Pack.Block block = endBlock(columns.parts(), openRuns.size() == 1 ? BlockCodec.LEVEL : level);
     columns.clear();
     for (OpenRun run : openRuns) {
       long share = (long) block.length() * (run.end - run.start) / contentBytes;
       int stored = (int) share + INDEX_BYTES_PER_RUN;
-      unlisted.add(
-          new Run(run.stream, run.after, run.count, run.lastMillis, block, run.start, stored));
-      if (unlisted.size() * BLOCK_BYTES_PER_RUN_ON_A_PAGE >= blockBytes) {
-        endPage();
-      }
+      list(new Run(run.stream, run.after, run.count, run.lastMillis, block, run.start, stored));
     }
     openRuns.clear();
+  }
+
+  private void list(Run run) throws IOException {
+    unlisted.add(run);
+    if (unlisted.size() * BLOCK_BYTES_PER_RUN_ON_A_PAGE >= blockBytes) {
+      endPage();
+    }
   }
 
   private void endPage() throws IOException {
@@ -115,15 +172,21 @@ final class PackWriter {
       content.list(unlisted, Run::write);
       pages.add(
           new Pack.Page(
-              unlisted.get(0).stream(), unlisted.get(0).after(), endBlock(List.of(content))));
+              unlisted.get(0).stream(),
+              unlisted.get(0).after(),
+              endBlock(List.of(content), level)));
       unlisted.clear();
     }
   }
 
-  private Pack.Block endBlock(List<Encoder> parts) throws IOException {
+  private Pack.Block endBlock(List<Encoder> parts, int atLevel) throws IOException {
     int start = unwritten.size();
-    codec.encode(parts, level, name.placeOf(writtenBytes + start), unwritten);
+    codec.encode(parts, atLevel, name.placeOf(writtenBytes + start), unwritten);
     content.clear();
+    return blockFrom(start);
+  }
+
+  private Pack.Block blockFrom(int start) throws IOException {
     var block = new Pack.Block(writtenBytes + start, unwritten.size() - start);
     if (unwritten.size() >= blockBytes) {
       write();

@@ -31,6 +31,10 @@ record Run(
     return Ranges.of(after, last());
   }
 
+  Run in(Pack.Block copy) {
+    return new Run(stream, after, count, lastMillis, copy, start, storedBytes);
+  }
+
   List<Entry> entriesIn(Encoder content) {
     var entries = new ArrayList<Entry>(Math.min(count, content.size()));
     var in = new Decoder(content.buffer(), start, content.size() - start);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,37 @@ final class ArchiveTest {
       owner.assertHoldsAllFrom(1);
     }
     assertThat(model.folder.names()).hasSizeLessThan(25);
+  }
+
+  @Test
+  void aMergeKeepsTheBlocksOfABusyStreamAsTheyAre() {
+    var model = new ArchiveFixture(1, 3);
+    var bodies = new ArrayList<byte[]>();
+    for (int pack = 0; pack < ArchiveSettings.small().fanIn(); pack++) {
+      model.owners.get(0).append(1, 50);
+      model.owners.get(1).append(3, 200);
+      model.owners.get(2).append(1, 50);
+      int packs = model.folder.names().size();
+      model.rig.runUntil(() -> model.folder.names().size() > packs);
+      bodies.add(model.folder.image().get((pack + 1) + "-" + (pack + 1) + ".pack"));
+    }
+    model.rig.runUntil(() -> model.folder.names().size() == 1);
+
+    byte[] merged = model.folder.image().values().iterator().next();
+    for (byte[] body : bodies) {
+      assertThat(longestRunInCommon(body, merged)).isGreaterThan(3 * 200);
+    }
+    model.owners.forEach(owner -> owner.assertHoldsAllFrom(1));
+  }
+
+  private static int longestRunInCommon(byte[] one, byte[] other) {
+    int longest = 0;
+    for (int i = 0; i < one.length; i++) {
+      for (int j = 0; j < other.length; j++) {
+        longest = Math.max(longest, Arrays.mismatch(one, i, one.length, other, j, other.length));
+      }
+    }
+    return longest;
   }
 
   @Test
