@@ -10,7 +10,12 @@ public final class Clock {
 
   private static final long SUSPENSION_MILLIS = 60_000;
 
-  private final TimerHeap armed = new TimerHeap();
+  private static final long SOON_NANOS = 150_000_000;
+
+  // Nearly every edit sets and cancels a short timer. In one heap, each of those would move a dozen
+  // of the thousands of long timers, which are not in the CPU cache.
+  private final TimerHeap soon = new TimerHeap();
+  private final TimerHeap late = new TimerHeap();
   private long nanos;
   private long wallMillis;
   private long resumedNanos;
@@ -72,21 +77,27 @@ public final class Clock {
   /** Runs the timers that are due. One that is set meanwhile waits for the next call. */
   public void runDueTimers() {
     long setBefore = timersSet;
-    while (nextDueNanos() <= nanos && armed.firstOrder() < setBefore) {
-      Timer timer = armed.first();
+    while (nextDueNanos() <= nanos && nextHeap().firstOrder() < setBefore) {
+      Timer timer = nextHeap().first();
       timer.cancel();
       timer.action.run();
     }
   }
 
   public long nextDueNanos() {
-    return armed.isEmpty() ? NEVER : armed.firstDueNanos();
+    TimerHeap next = nextHeap();
+    return next.isEmpty() ? NEVER : next.firstDueNanos();
+  }
+
+  private TimerHeap nextHeap() {
+    return soon.beginsBefore(late) ? soon : late;
   }
 
   /** An action that runs once each time that it is set and falls due. */
   public final class Timer {
     private final Runnable action;
     private long dueNanos = NEVER;
+    private boolean isSoon;
 
     /** The timer's place in the {@link TimerHeap}, while it is set. */
     int slot;
@@ -100,7 +111,8 @@ public final class Clock {
       cancel();
       dueNanos = nanos + Math.max(0, delayNanos);
       if (isSet()) {
-        armed.add(this, dueNanos, timersSet++);
+        isSoon = delayNanos <= SOON_NANOS;
+        (isSoon ? soon : late).add(this, dueNanos, timersSet++);
       }
     }
 
@@ -113,7 +125,7 @@ public final class Clock {
 
     public void cancel() {
       if (isSet()) {
-        armed.remove(this);
+        (isSoon ? soon : late).remove(this);
         dueNanos = NEVER;
       }
     }

@@ -35,6 +35,11 @@ final class TimerHeap {
     return orders[0];
   }
 
+  /** An empty heap begins after any other. */
+  boolean beginsBefore(TimerHeap other) {
+    return !isEmpty() && (other.isEmpty() || precedes(0, other.deadlines[0], other.orders[0]));
+  }
+
   void add(Timer timer, long dueNanos, long order) {
     if (size == timers.length) {
       timers = Arrays.copyOf(timers, 2 * size);

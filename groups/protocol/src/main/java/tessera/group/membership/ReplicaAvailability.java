@@ -2,6 +2,7 @@ package tessera.group.membership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
@@ -175,12 +176,12 @@ public final class ReplicaAvailability {
   }
 
   public List<ServerId> waitingFor() {
-    return peers.all().stream()
-        .filter(
-            peer ->
-                !peer.isAlive()
-                    || (peer.isOnRoster() && peers.voterOf(peer).trust() == LogTrust.NONE))
-        .map(GroupPeer::server)
-        .toList();
+    var awaited = new ArrayList<ServerId>(0); // Every move asks, and a stream would cost more.
+    for (GroupPeer peer : peers.all()) {
+      if (!peer.isAlive() || (peer.isOnRoster() && peers.voterOf(peer).trust() == LogTrust.NONE)) {
+        awaited.add(peer.server());
+      }
+    }
+    return awaited;
   }
 }

@@ -62,6 +62,7 @@ final class Shrinkage {
 
   /** A fifth keeps the checkpoints of a shrinking state to four times the size of the first. */
   private boolean isSince(long formerBytes) {
-    return formerBytes - application.memoryBytes() > Math.max(leastBytes, formerBytes / 5);
+    return formerBytes > leastBytes
+        && formerBytes - application.memoryBytes() > Math.max(leastBytes, formerBytes / 5);
   }
 }
