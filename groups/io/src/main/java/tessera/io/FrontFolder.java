@@ -6,9 +6,12 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tessera.log.FrontLog;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
@@ -18,9 +21,9 @@ import tessera.runtime.Front;
  * A server's {@link FrontLog} on real files, which the threads of all its logs share.
  *
  * <p>The files are the two segments of a {@link FileDisk}, and so have every guard that a log's
- * files have. That disk's writer goes from one write to the next without waking another thread. No
- * log's thread touches a file, and the lock is never held during IO, so a stalled disk stalls no
- * heartbeat.
+ * files have. That disk's writer goes from one write to the next without waking another thread. The
+ * lock is never held during IO, so a stalled disk stalls no heartbeat. Logs with cores of their own
+ * begin the writes themselves ({@link PolledWriter}).
  */
 public final class FrontFolder implements AutoCloseable {
   private static final String NAME = "front";
@@ -28,6 +31,8 @@ public final class FrontFolder implements AutoCloseable {
   private final Object lock = new Object();
   private final FileDisk files;
   private final FrontLog log;
+  private final @Nullable PolledWriter polled;
+  private final List<Executor> threads = new CopyOnWriteArrayList<>();
 
   /** What the completion that holds the lock has left to do without it. */
   private List<Runnable> afterUnlock = new ArrayList<>();
@@ -37,13 +42,23 @@ public final class FrontFolder implements AutoCloseable {
    *
    * @param declaredUnitBytes as for {@link WriteUnit#of}
    * @param settings those of a log that has the server to itself
+   * @param mayPoll whether each log's thread has a core of its own, and calls {@link #drive}
    * @param fatal is called once, on any thread, if the disk fails
    */
-  public FrontFolder(Path data, int declaredUnitBytes, LogSettings settings, Consumer<String> fatal)
+  public FrontFolder(
+      Path data,
+      int declaredUnitBytes,
+      LogSettings settings,
+      boolean mayPoll,
+      Consumer<String> fatal)
       throws IOException {
-    files = FileDisk.open(data.resolve(NAME), declaredUnitBytes, this::complete, fatal);
+    files = FileDisk.open(data.resolve(NAME), declaredUnitBytes, this::completeAndWake, fatal);
+    polled =
+        mayPoll && AsyncWrite.isPossibleIn(data) ? new PolledWriter(files, this::complete) : null;
     synchronized (lock) {
-      log = new FrontLog(files, settings, new SecureRandom(), new WriterPacer());
+      log =
+          new FrontLog(
+              files, settings, new SecureRandom(), polled != null ? polled : new ThreadWriter());
     }
   }
 
@@ -52,6 +67,26 @@ public final class FrontFolder implements AutoCloseable {
     Path above = logFolder.toAbsolutePath().resolve("..").normalize();
     boolean isLane = !CarefulFiles.isFolder(logFolder.resolve(NAME)) && LockedFolder.isLogs(above);
     return (isLane ? above : logFolder).resolve(NAME);
+  }
+
+  /**
+   * Begins or ends a write, if the logs' threads do that. Each calls it before and after its turns.
+   *
+   * @return whether the caller must call it again soon, and so may not sleep
+   */
+  boolean drive() {
+    if (polled == null) {
+      return false;
+    }
+    polled.drive();
+    return polled.isBusy();
+  }
+
+  private void completeAndWake(Runnable completion) {
+    complete(completion);
+    if (polled != null && polled.isBusy()) {
+      threads.forEach(thread -> thread.execute(() -> {}));
+    }
   }
 
   private void complete(Runnable completion) {
@@ -65,10 +100,15 @@ public final class FrontFolder implements AutoCloseable {
   }
 
   /** Rests on the writer's thread, which has nothing else to do meanwhile. */
-  private final class WriterPacer implements FrontLog.Pacer {
+  private final class ThreadWriter implements FrontLog.Writer {
     @Override
     public long nanos() {
       return System.nanoTime();
+    }
+
+    @Override
+    public void write(long file, int offset, byte[] buffer, int length, Runnable synced) {
+      files.writeFrom(file, offset, buffer, length, synced);
     }
 
     @Override
@@ -84,10 +124,15 @@ public final class FrontFolder implements AutoCloseable {
     }
   }
 
-  /** Adds a log that runs on this thread. All must be added before any is recovered. */
-  public Front addLane(Executor thread) {
+  /**
+   * Adds a log that runs on this thread. All must be added before any is recovered.
+   *
+   * @param disk gives the log's own disk, once the log is recovered
+   */
+  Front addLane(Executor thread, Supplier<FileDisk> disk) {
+    threads.add(thread);
     synchronized (lock) {
-      return new Locked(log.addLane(task -> afterUnlock.add(() -> thread.execute(task))));
+      return new Locked(log.addLane(task -> afterUnlock.add(() -> disk.get().afterCheck(task))));
     }
   }
 
@@ -142,5 +187,8 @@ public final class FrontFolder implements AutoCloseable {
   @Override
   public void close() {
     files.close();
+    if (polled != null) {
+      polled.close();
+    }
   }
 }

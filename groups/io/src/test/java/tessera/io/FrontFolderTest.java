@@ -16,11 +16,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.base.ActiveFormat;
 import tessera.base.Build;
 import tessera.base.Formats;
@@ -33,6 +37,8 @@ import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 
 /** Two logs and their front log on real files. Time passes only when they wait for it. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class FrontFolderTest {
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(100);
   private static final LogSettings SETTINGS =
@@ -47,6 +53,9 @@ final class FrontFolderTest {
   private int waiting;
 
   @TempDir Path data;
+
+  /** Polling needs Java 22 and ext4 or XFS. Without them both runs have the writer thread. */
+  @Parameter boolean mayPoll;
 
   @BeforeEach
   void startAndGetBusy() throws Exception {
@@ -123,16 +132,29 @@ final class FrontFolderTest {
     logs.forEach(this::assertIsWhole);
   }
 
+  @Test
+  void nothingIsConfirmedOnceALogsOwnSegmentsAreEmptied() throws Exception {
+    for (Path file : SegmentFiles.list(data).values()) {
+      Files.write(file, new byte[0]);
+    }
+    SegmentedLog log = logs.get(0);
+
+    append(log, "after the loss");
+    runUntil(() -> waiting == 0 || log.isRewriting());
+
+    assertThat(waiting).isOne();
+  }
+
   private List<Path> folders() {
     return List.of(data, data.resolve("lane-1"));
   }
 
   private void start() throws IOException {
     FileDisk.announce(data);
-    front = new FrontFolder(data, 0, SETTINGS.withMaxBatchDelayNanos(0), this::onFatal);
+    front = new FrontFolder(data, 0, SETTINGS.withMaxBatchDelayNanos(0), mayPoll, this::onFatal);
     for (Path folder : folders()) {
       FileDisk disk = FileDisk.open(folder, completions::add, this::onFatal);
-      disk.use(front.addLane(completions::add));
+      disk.use(front.addLane(completions::add, () -> disk));
       disks.add(disk);
     }
     var format = new ActiveFormat(Build.named(""), this::onFatal);
@@ -157,20 +179,26 @@ final class FrontFolderTest {
       assertThat(tries).as("the records before the front log is used").isLessThan(5_000);
       String record = "record " + confirmed.size() + ".";
       confirmed.add(record);
-      for (SegmentedLog log : logs) {
-        ledgerOf(log).append(confirmed.size(), record.getBytes(UTF_8));
-        waiting++;
-        log.afterSync(() -> waiting--);
-      }
-      runWhileWaiting();
+      logs.forEach(log -> append(log, record));
+      runUntil(() -> waiting == 0);
       inFront = isInAnySegment(record) ? 0 : inFront + 1;
     }
   }
 
-  private void runWhileWaiting() throws InterruptedException {
-    for (long deadline = System.nanoTime() + SECONDS.toNanos(60); waiting > 0; ) {
+  private void append(Log log, String record) {
+    Ledger ledger = ledgerOf(log);
+    ledger.append(ledger.lastIndex() + 1, record.getBytes(UTF_8));
+    waiting++;
+    log.afterSync(() -> waiting--);
+  }
+
+  private void runUntil(BooleanSupplier isDone) throws InterruptedException {
+    for (long deadline = System.nanoTime() + SECONDS.toNanos(60); !isDone.getAsBoolean(); ) {
       assertThat(deadline - System.nanoTime()).as("the time left").isPositive();
       logs.forEach(SegmentedLog::flush);
+      while (front != null && front.drive()) {
+        Thread.onSpinWait();
+      }
       Runnable completion = completions.poll(50, MILLISECONDS);
       if (completion != null) {
         completion.run();

@@ -31,16 +31,19 @@ public final class FrontLog {
   static final int FILES = 2;
 
   /** More than this goes to a log's own segments, so that it holds up no other log. */
-  static final int MAX_WRITE_BYTES = 512 << 10;
+  public static final int MAX_WRITE_BYTES = 512 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(FrontLog.class);
 
   /** It stands for what an earlier process has written. */
   private static final long ALL_WRITES = -1;
 
-  /** The time, which passes apart from any log's turns. */
-  public interface Pacer {
+  /** Carries out the writes and the rests between them, apart from any log's turns. */
+  public interface Writer {
     long nanos();
+
+    /** Works like {@link Disk#writeFrom(long, int, byte[], int, Runnable)}. */
+    void write(long file, int offset, byte[] buffer, int length, Runnable synced);
 
     /** Runs the action later. Only the completion of a write calls this. */
     void after(long nanos, Runnable action);
@@ -58,7 +61,7 @@ public final class FrontLog {
 
   private final Disk files;
   private final LogSettings settings;
-  private final Pacer pacer;
+  private final Writer writer;
   private final int fileBytes;
   private final int maxWriteBytes;
   private final List<Lane> lanes = new ArrayList<>();
@@ -86,10 +89,10 @@ public final class FrontLog {
    *
    * @param settings those of a log that has the server to itself
    */
-  public FrontLog(Disk files, LogSettings settings, RandomGenerator random, Pacer pacer) {
+  public FrontLog(Disk files, LogSettings settings, RandomGenerator random, Writer writer) {
     this.files = files;
     this.settings = settings;
-    this.pacer = pacer;
+    this.writer = writer;
     int unit = files.writeUnitBytes();
     this.fileBytes = Math.max(4, settings.segmentBytes() / FILES / unit) * unit;
     this.maxWriteBytes = Math.min(MAX_WRITE_BYTES, fileBytes / unit / 4 * unit);
@@ -257,7 +260,7 @@ public final class FrontLog {
     Arrays.fill(next.array(), next.position(), length, (byte) 0);
     starts[slotOf(serial)] = start;
     ends[fileOf(serial)] = start + length + Math.floorMod(-length, files.writeUnitBytes());
-    long restEndNanos = pacer.nanos() + settings.restNanosAfter(nextChanges);
+    long restEndNanos = writer.nanos() + settings.restNanosAfter(nextChanges);
 
     ByteBuffer free = inFlight;
     inFlight = next;
@@ -265,7 +268,7 @@ public final class FrontLog {
     clearNext();
     nextSerial++;
     isBusy = true;
-    files.writeFrom(
+    writer.write(
         fileOf(serial), offset, inFlight.array(), length, () -> onWritten(serial, restEndNanos));
   }
 
@@ -280,9 +283,9 @@ public final class FrontLog {
         isCounted |= lanes.get(i).tell(serial, !isCounted);
       }
     }
-    long restNanos = restEndNanos - pacer.nanos();
+    long restNanos = restEndNanos - writer.nanos();
     if (restNanos > 0) {
-      pacer.after(restNanos, this::resume);
+      writer.after(restNanos, this::resume);
     } else {
       resume();
     }

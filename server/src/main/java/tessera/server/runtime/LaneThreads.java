@@ -35,6 +35,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
   private final List<ProtocolThread> lanes = new ArrayList<>();
   private final List<Executor> threads = new ArrayList<>();
   private final BoardLanes boards;
+  private final boolean haveOwnCores;
   private volatile List<Node> nodes = List.of();
   private @Nullable AuditLog auditLog;
 
@@ -55,7 +56,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
    */
   public LaneThreads(
       InetSocketAddress listen, Address advertised, int count, @Nullable CpuList otherCores) {
-    boolean haveOwnCores = otherCores != null;
+    haveOwnCores = otherCores != null;
     boards = new BoardLanes(count);
     // A pinned thread would count only its own core.
     var turns =
@@ -77,6 +78,10 @@ public final class LaneThreads implements ServiceThread, Lanes {
     if (count > 1) {
       PortSteering.attachTo(listen);
     }
+  }
+
+  public boolean haveOwnCores() {
+    return haveOwnCores;
   }
 
   /** Returns the settings of a log that suit the lanes' pacing. */

@@ -15,9 +15,13 @@ final class ThreadPacer {
 
   private long latestNanos = System.nanoTime();
 
+  long leftNanos(long periodNanos) {
+    return latestNanos + periodNanos - System.nanoTime();
+  }
+
   /** Sleeps for the rest of the period that began when the last call returned. */
   void await(long periodNanos) {
-    long leftNanos = latestNanos + periodNanos - System.nanoTime();
+    long leftNanos = leftNanos(periodNanos);
     if (leftNanos > SLACK_NANOS) {
       LockSupport.parkNanos(leftNanos - SLACK_NANOS);
     }

@@ -132,11 +132,16 @@ final class FrontFixture {
   }
 
   FrontFixture start() {
-    var pacer =
-        new FrontLog.Pacer() {
+    var writer =
+        new FrontLog.Writer() {
           @Override
           public long nanos() {
             return now;
+          }
+
+          @Override
+          public void write(long file, int offset, byte[] buffer, int length, Runnable synced) {
+            front.writeFrom(file, offset, buffer, length, synced);
           }
 
           @Override
@@ -144,7 +149,7 @@ final class FrontFixture {
             front.afterUnlessCrashed(nanos, action);
           }
         };
-    var shared = new FrontLog(front, settings, random, pacer);
+    var shared = new FrontLog(front, settings, random, writer);
     lanes.forEach(lane -> lane.disk.use(shared.addLane(this::post)));
     lanes.forEach(Lane::recover);
     return this;

@@ -42,7 +42,7 @@ public final class SimulatedFolder {
   void openFront(IntFunction<Consumer<Runnable>> inboxes) {
     front.ifPresent(
         files -> {
-          var shared = new FrontLog(files, log, world.newRandom(), new ProcessPacer(files));
+          var shared = new FrontLog(files, log, world.newRandom(), new ProcessWriter(files));
           for (int lane = 0; lane < lanes; lane++) {
             disk(lane).use(shared.addLane(inboxes.apply(lane)));
           }
@@ -54,16 +54,21 @@ public final class SimulatedFolder {
     front.ifPresent(SimulatedDisk::forgetDamage);
   }
 
-  private final class ProcessPacer implements FrontLog.Pacer {
+  private final class ProcessWriter implements FrontLog.Writer {
     private final SimulatedDisk files;
 
-    ProcessPacer(SimulatedDisk files) {
+    ProcessWriter(SimulatedDisk files) {
       this.files = files;
     }
 
     @Override
     public long nanos() {
       return world.nanos();
+    }
+
+    @Override
+    public void write(long file, int offset, byte[] buffer, int length, Runnable synced) {
+      files.writeFrom(file, offset, buffer, length, synced);
     }
 
     @Override

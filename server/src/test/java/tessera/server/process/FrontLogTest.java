@@ -1,0 +1,57 @@
+package tessera.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.server.runtime.CpuList;
+
+/** A sole server is killed while its latest edits are in its front log alone. */
+final class FrontLogTest {
+  private static final Path STATUS = Path.of("/proc/self/status");
+  private static final String SETTINGS = "{'app':'json','replicas':1,'init':[]}";
+  private static final String EDIT =
+      "{'client':'c','n':%d,'boards':{'doc':[{'op':'add','path':'/-','value':%1$d}]}}";
+
+  /** Lanes with cores of their own write the front log themselves. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyConfirmedEditIsThereAfterTheNextStart(
+      boolean isPinned, @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 1)) {
+      ProcessCluster.Server server = cluster.server("s1");
+      server.flags = List.of(isPinned ? "--cpus=" + threeCores() : "--lanes=2");
+      cluster.found();
+      assertThat(server.http.insist("PUT", "/v1/boards/doc", SETTINGS).code()).isIn(200, 201);
+
+      int edits = 0;
+      for (int kills = 0; server.http.metric("tessera_log_replayed_batches_total") == 0; kills++) {
+        assertThat(kills).as("the kills before one met a change in the front log").isLessThan(10);
+        for (int i = 0; i < 300; i++) {
+          String edit = EDIT.formatted(++edits);
+          assertThat(server.http.insist("POST", "/v1/edits", edit).code()).isEqualTo(200);
+        }
+        server.kill();
+        server.start();
+
+        assertThat(server.http.insist("GET", "/v1/boards/doc", "").json().at("/state"))
+            .hasSize(edits);
+      }
+    }
+  }
+
+  private static CpuList threeCores() throws Exception {
+    assumeTrue(Files.exists(STATUS), "only Linux can pin threads");
+    CpuList allowed =
+        CpuList.parse(
+            Files.readString(STATUS).replaceAll("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1"));
+    assumeTrue(allowed.size() >= 3, "two lanes need three cores");
+    return new CpuList(allowed.cores().subList(allowed.size() - 3, allowed.size()));
+  }
+}
