@@ -12,10 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.server.runtime.CpuList;
 
-/** A sole server is killed while its latest edits are in its front log alone. */
+/** All servers are killed while the latest edits are in their front logs alone. */
 final class FrontLogTest {
   private static final Path STATUS = Path.of("/proc/self/status");
-  private static final String SETTINGS = "{'app':'json','replicas':1,'init':[]}";
+  private static final String SETTINGS = "{'app':'json','init':[]}";
   private static final String EDIT =
       "{'client':'c','n':%d,'boards':{'doc':[{'op':'add','path':'/-','value':%1$d}]}}";
 
@@ -24,7 +24,7 @@ final class FrontLogTest {
   @ValueSource(booleans = {false, true})
   void everyConfirmedEditIsThereAfterTheNextStart(
       boolean isPinned, @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
-    try (var cluster = new ProcessCluster(dir, 1)) {
+    try (var cluster = new ProcessCluster(dir, 3)) {
       ProcessCluster.Server server = cluster.server("s1");
       server.flags = List.of(isPinned ? "--cpus=" + threeCores() : "--lanes=2");
       cluster.found();
@@ -37,8 +37,10 @@ final class FrontLogTest {
           String edit = EDIT.formatted(++edits);
           assertThat(server.http.insist("POST", "/v1/edits", edit).code()).isEqualTo(200);
         }
-        server.kill();
-        server.start();
+        cluster.servers.forEach(ProcessCluster.Server::kill);
+        for (ProcessCluster.Server each : cluster.servers) {
+          each.start();
+        }
 
         assertThat(server.http.insist("GET", "/v1/boards/doc", "").json().at("/state"))
             .hasSize(edits);
