@@ -54,7 +54,11 @@ public final class Walkthrough {
     expect(insist(api::listRosters).getBoards().get(BOARD).size(), 3);
     expect(insist(() -> api.getStatus(null)).getServers().get(0).getName(), "s1");
     expect(insist(() -> api.describeBoard(BOARD, null)).getEntry().getApp(), "json");
-    expect(insist(() -> api.listBoards(null)).getBoards().isEmpty(), false);
+    expect(insist(() -> api.listBoards(null, null, null, null, null, null)).getBoards().isEmpty(), false);
+    expect(insist(() -> api.listBoards(BOARD, null, null, null, null, null)).getBoards().size(), 1);
+    var feed = new ChangesRequest().boards(BOARD);
+    expect(insist(() -> api.readChanges(feed, null)).getEvents().get(0).getBoard(), BOARD);
+    expect(insist(() -> api.search("No such ship", null, null, null)).getMatches().size(), 0);
     expect(insist(() -> api.listReplicas(null, null)).getReplicas().isEmpty(), false);
     expect(insist(() -> api.readAuditLog(null, null, null)).getEntries().isEmpty(), false);
     expect(api.listSecrets().getAccepts().size(), 1);

@@ -133,7 +133,7 @@ class ArchitectureTest {
     "kept,      base runtime log group app api archive board directory routing discovery control",
     "fence,     base runtime link log group api board directory discovery",
     "control,   base runtime liveness group guard app api board directory routing discovery fence",
-    "catalog,   base runtime liveness log archive group app api board directory routing discovery",
+    "catalog,   base runtime liveness log archive group guard app api board directory routing discovery control",
     "backup,    base runtime log group guard app api board directory routing discovery control",
   })
   void aLayerUsesOnlyWhatIsListedForIt(String layer, String allowed) {

@@ -180,7 +180,9 @@ public sealed interface Answer
       /** Only a gateway gives this, so it never passes between servers. */
       UNKNOWN_FIELD,
       /** The policy file revokes the token. Only a gateway gives this. */
-      REVOKED
+      REVOKED,
+      /** Only the server of the feed's consumer gives this. */
+      BAD_CURSOR
     }
 
     private static final String JUMPED = "seq jumped from ";

@@ -59,7 +59,7 @@ public record BoardMarks(
   }
 
   /** Estimates the heap that the labels take. */
-  public int heapBytes() {
+  public static int heapBytesOf(Map<String, String> labels) {
     return labels.entrySet().stream()
         .mapToInt(label -> LABEL_BYTES + 2 * (label.getKey().length() + label.getValue().length()))
         .sum();

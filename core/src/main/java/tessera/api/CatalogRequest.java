@@ -2,11 +2,19 @@ package tessera.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.app.SearchingApp;
+import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.ServerId;
 
-/** A request about boards' labels and deletion. Only a cluster of format 13 or later has these. */
+/**
+ * A request about boards' marks, their listing, the feed or a search. Only a cluster of format 13
+ * or later has these.
+ */
 public sealed interface CatalogRequest extends Request {
   /** New kinds go last. */
   enum Kind {
@@ -14,7 +22,16 @@ public sealed interface CatalogRequest extends Request {
     SET_MARKS,
     RELABEL,
     SET_DELETED,
-    ASK_DELETION_AGE
+    ASK_DELETION_AGE,
+    READ_EDITS,
+    READ_STATE,
+    FIND,
+    SURVEY_HEADS,
+    LIST_BOARDS,
+    LIST_HEADS,
+    LIST_CANDIDATES,
+    CHANGES,
+    SEARCH
   }
 
   void write(Encoder out);
@@ -31,7 +48,42 @@ public sealed interface CatalogRequest extends Request {
       case RELABEL -> new Relabel(in.string(), BoardMarks.readLabels(in), in.list(Decoder::string));
       case SET_DELETED -> new SetDeleted(in.string(), in.flag(), in.flag());
       case ASK_DELETION_AGE -> new AskDeletionAge(in.int31(), in.number());
+      case READ_EDITS ->
+          new ReadEdits(in.string(), EraMark.read(in), in.int31(), in.int31(), in.flag());
+      case READ_STATE -> new ReadState(in.string(), RequestCodec.readSeq(in));
+      case FIND -> new Find(in.string(), readSearch(in));
+      case SURVEY_HEADS ->
+          new SurveyHeads(
+              in.list(
+                  from -> new Report.Site(ServerId.read(from), Address.read(from), from.string())),
+              in.number(),
+              in.list(Decoder::int31),
+              in.list(SurveyHeads.Scan::read));
+      case LIST_BOARDS ->
+          new ListBoards(
+              BoardSelection.read(in),
+              in.list(Decoder::string),
+              in.flag(),
+              in.string(),
+              in.int31());
+      case LIST_HEADS -> new ListHeads(BoardSelection.read(in), in.flag());
+      case LIST_CANDIDATES -> new ListCandidates(BoardSelection.read(in), readSearch(in));
+      case CHANGES ->
+          new Changes(
+              BoardSelection.read(in),
+              in.flag() ? FeedCursor.read(in) : null,
+              in.flag(),
+              in.number());
+      case SEARCH -> new Search(BoardSelection.read(in), readSearch(in));
     };
+  }
+
+  private static SearchingApp.Search readSearch(Decoder in) {
+    return new SearchingApp.Search(in.string(), in.string(), in.string());
+  }
+
+  private static void writeSearch(SearchingApp.Search search, Encoder out) {
+    out.string(search.vessel()).string(search.field()).string(search.value());
   }
 
   /** A request that any of a board's replicas serves. */
@@ -123,6 +175,157 @@ public sealed interface CatalogRequest extends Request {
     @Override
     public void write(Encoder out) {
       out.choice(Kind.ASK_DELETION_AGE).number(group).number(revision);
+    }
+  }
+
+  /**
+   * Asks for the edits that follow a consumer's place, in a {@link CatalogAnswer.Run} or else a
+   * {@link CatalogAnswer.Jump}. One replica judges the place and reads the edits in one step, so
+   * both are of one era.
+   *
+   * @param maxBytes bounds their operations, except that the first edit is always given
+   * @param needsEnd whether the replica must pass a read barrier even if it has enough edits
+   */
+  record ReadEdits(String board, EraMark after, int limit, int maxBytes, boolean needsEnd)
+      implements ToBoard {
+    @Override
+    public void write(Encoder out) {
+      after.write(out.choice(Kind.READ_EDITS).string(board));
+      out.number(limit).number(maxBytes).flag(needsEnd);
+    }
+  }
+
+  /**
+   * Asks for the oldest {@link CatalogAnswer.State} that is kept from this {@code seq} on, or
+   * without one for the present. A deleted board answers too.
+   */
+  record ReadState(String board, OptionalLong fromSeq) implements ToBoard {
+    @Override
+    public void write(Encoder out) {
+      RequestCodec.writeSeq(fromSeq, out.choice(Kind.READ_STATE).string(board));
+    }
+  }
+
+  /** Asks for one board's {@link CatalogAnswer.Matches}, as a default read would show them. */
+  record Find(String board, SearchingApp.Search search) implements ToBoard {
+    @Override
+    public void write(Encoder out) {
+      writeSearch(search, out.choice(Kind.FIND).string(board));
+    }
+  }
+
+  /**
+   * Gathers {@link CatalogAnswer.Surveyed} from these servers. The receiver delegates to others.
+   *
+   * @param labelled the groups whose labels are wanted
+   */
+  record SurveyHeads(
+      List<Report.Site> servers,
+      long timeoutMillis,
+      List<Integer> labelled,
+      List<SurveyHeads.Scan> scans)
+      implements CatalogRequest {
+    /** A search that rides on the survey. */
+    public record Scan(String glob, SearchingApp.Search search) {
+      private static Scan read(Decoder in) {
+        return new Scan(in.string(), readSearch(in));
+      }
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.choice(Kind.SURVEY_HEADS)
+          .list(
+              servers,
+              (site, to) -> {
+                site.server().write(to);
+                site.address().write(to);
+                to.string(site.zone());
+              })
+          .number(timeoutMillis)
+          .list(labelled, (group, to) -> to.number(group))
+          .list(scans, (scan, to) -> writeSearch(scan.search(), to.string(scan.glob())));
+    }
+  }
+
+  /** A question that a keeper answers from its surveys, with {@link CatalogAnswer.Heads}. */
+  sealed interface ToKeeper extends CatalogRequest {
+    BoardSelection selection();
+  }
+
+  /**
+   * Asks for one page of the boards, in the order of their names, with their labels.
+   *
+   * @param labels a board must have each of these, which are written as {@code name:value}
+   */
+  record ListBoards(
+      BoardSelection selection,
+      List<String> labels,
+      boolean includesDeleted,
+      String after,
+      int limit)
+      implements ToKeeper {
+    @Override
+    public void write(Encoder out) {
+      selection.write(out.choice(Kind.LIST_BOARDS));
+      out.list(labels, (label, to) -> to.string(label));
+      out.flag(includesDeleted).string(after).number(limit);
+    }
+  }
+
+  /**
+   * Asks for the heads of all selected boards, deleted ones too, without their labels.
+   *
+   * @param isFresh whether the survey must begin after this request
+   */
+  record ListHeads(BoardSelection selection, boolean isFresh) implements ToKeeper {
+    @Override
+    public void write(Encoder out) {
+      selection.write(out.choice(Kind.LIST_HEADS));
+      out.flag(isFresh);
+    }
+  }
+
+  /**
+   * Asks for the first boards that a new survey finds to have a match, or to be getting one. Those
+   * that it could not scan are listed too, with unknown heads.
+   */
+  record ListCandidates(BoardSelection selection, SearchingApp.Search search) implements ToKeeper {
+    @Override
+    public void write(Encoder out) {
+      selection.write(out.choice(Kind.LIST_CANDIDATES));
+      writeSearch(search, out);
+    }
+  }
+
+  /**
+   * A consumer's request for a {@link CatalogAnswer.Page}.
+   *
+   * @param startsNow whether a feed without a cursor begins at the present
+   * @param waitMillis for how long it waits if there is nothing new
+   */
+  record Changes(
+      BoardSelection selection, @Nullable FeedCursor cursor, boolean startsNow, long waitMillis)
+      implements CatalogRequest {
+    public static final long MAX_WAIT_MILLIS = 30_000;
+
+    @Override
+    public void write(Encoder out) {
+      selection.write(out.choice(Kind.CHANGES));
+      out.flag(cursor != null);
+      if (cursor != null) {
+        cursor.write(out);
+      }
+      out.flag(startsNow).number(waitMillis);
+    }
+  }
+
+  /** A client's search of many boards, for {@link CatalogAnswer.Matches}. */
+  record Search(BoardSelection selection, SearchingApp.Search search) implements CatalogRequest {
+    @Override
+    public void write(Encoder out) {
+      selection.write(out.choice(Kind.SEARCH));
+      writeSearch(search, out);
     }
   }
 }

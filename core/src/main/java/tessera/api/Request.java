@@ -365,7 +365,9 @@ public sealed interface Request
   /** A request that a server without the whole directory forwards to a keeper, with its timeout. */
   record Referral(Request request, long timeoutMillis) implements Request {
     public boolean isQuestion() {
-      return request instanceof Command.Inquiry || request instanceof BackupRequest.ListBoards;
+      return request instanceof Command.Inquiry
+          || request instanceof CatalogRequest.ToKeeper
+          || request instanceof BackupRequest.ListBoards;
     }
   }
 

@@ -241,6 +241,7 @@ public final class RequestCodec {
         && kind != Kind.CREATE_RETAINING
         && kind != Kind.COMMAND
         && kind != Kind.ARCHIVAL
+        && kind != Kind.CATALOG
         && kind != Kind.BATCH) {
       throw new MalformedException("only what needs the whole directory is referred");
     }

@@ -5,6 +5,7 @@ import tessera.api.Answer;
 import tessera.api.BoardFacts;
 import tessera.api.BoardMarks;
 import tessera.api.CatalogAnswer;
+import tessera.api.Request;
 import tessera.base.Formats;
 import tessera.board.history.BoardWatchers;
 import tessera.board.machine.BoardMessage;
@@ -45,6 +46,36 @@ final class MarksHandler {
 
   void set(BoardMarks next, Consumer<Answer> answer) {
     participant.multicast(new BoardMessage.SetMarks(next), answer);
+  }
+
+  /** Serves a client's read. A replica that may be behind shows a deleted board to nobody. */
+  void readState(Request.Read request, Consumer<Answer> answer) {
+    if (!board.isDeleted()) {
+      show(request, answer);
+    } else if (board.isStalled()) {
+      answer.accept(board.refusal());
+    } else {
+      read(
+          given -> {
+            if (!(given instanceof CatalogAnswer.Marks now)) {
+              answer.accept(given);
+            } else if (now.marks().isDeleted()) {
+              answer.accept(Answer.Invalid.deleted(board.name()));
+            } else {
+              show(request, answer);
+            }
+          });
+    }
+  }
+
+  private void show(Request.Read request, Consumer<Answer> answer) {
+    board.readEvenIfDeleted(
+        request,
+        shown ->
+            answer.accept(
+                shown instanceof Answer.Found && request.atLeast().isEmpty() && board.isDeleted()
+                    ? Answer.Invalid.deleted(board.name())
+                    : withFacts(shown)));
   }
 
   /** Turns a shown state into the answer to a client's read. */

@@ -30,9 +30,11 @@ final class ReadHandler {
   private record BehindHolds(
       long id, long clock, boolean evenIfSealed, Consumer<Consumer<Answer>> then) {}
 
-  /** Who reads a page of history. All but clients get its bases. */
+  /** Who reads a page of history. Backups and peers get its bases. */
   private enum Reader {
     CLIENT,
+    /** It yields to all others. */
+    FEED,
     BACKUP,
     PEER
   }
@@ -189,6 +191,10 @@ final class ReadHandler {
     history(request, Reader.PEER, answer);
   }
 
+  void historyForFeed(Request.History request, Consumer<Answer> answer) {
+    history(request, Reader.FEED, answer);
+  }
+
   void historyForBackup(Request.History request, Consumer<Answer> answer) {
     history(request, Reader.BACKUP, answer);
   }
@@ -230,6 +236,7 @@ final class ReadHandler {
           board.name(),
           after,
           count,
+          reader == Reader.FEED,
           () -> {
             if (clock.nanos() > deadlineNanos) {
               refusePage(id);
@@ -249,7 +256,7 @@ final class ReadHandler {
       HistoryPage page, Request.History request, long after, Reader reader, boolean current) {
     return switch (page.outcome()) {
       case FOUND ->
-          reader == Reader.CLIENT
+          reader == Reader.CLIENT || reader == Reader.FEED
               ? new Answer.Edits(page.events(), Map.of(), nextAfter(page, current))
               : new Answer.Edits(page.events(), page.bases(), Answer.Edits.END);
       case GONE ->

@@ -1,53 +1,80 @@
 package tessera.catalog;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
+import tessera.api.Request;
+import tessera.api.Siblings;
 import tessera.base.Formats;
 import tessera.board.BoardTable;
+import tessera.control.survey.SurveyRound;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.DirectoryClient;
-import tessera.log.Log;
-import tessera.routing.Router;
+import tessera.discovery.DirectoryForwarder;
+import tessera.group.GroupNode;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
 /** Dispatches the {@link CatalogRequest}s that reach one lane. */
 public final class Catalog {
-  private static final Answer NOT_FINALIZED =
-      new Answer.Invalid(
-          Answer.Invalid.Reason.NOT_POSSIBLE,
-          "this needs `tessera upgrade finalize`; until then a board can only be erased for good,"
-              + " with `tessera board purge` or ?purge=true");
+  /** The parts of a lane that know the directory. */
+  public record Directories(
+      DirectoryMirror mirror,
+      DirectoryClient client,
+      DirectoryForwarder forwarder,
+      BoardResolver resolver) {}
 
+  private final Siblings<Catalog> lanes;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
+  private final DirectoryForwarder forwarder;
   private final BoardResolver resolver;
   private final FleetCalls fleet;
   private final TimeoutQueue deadlines;
+  private final Clock clock;
   private final DeletionAges ages;
+  private final HeadReporter reporter;
+  private final HeadKeeper heads;
+  private final FeedRequests feeds;
 
   public Catalog(
+      Siblings<Catalog> lanes,
+      GroupNode stack,
       BoardTable boards,
-      DirectoryMirror mirror,
-      DirectoryClient directory,
-      BoardResolver resolver,
-      Router router,
-      FleetCalls fleet,
-      Log log,
-      TimeoutQueue deadlines,
-      Clock clock) {
-    this.mirror = mirror;
-    this.directory = directory;
-    this.resolver = resolver;
+      Directories directories,
+      SurveyRound.Means means,
+      BooleanSupplier isFenced,
+      FleetCalls fleet) {
+    this.lanes = lanes;
+    this.mirror = directories.mirror();
+    this.directory = directories.client();
+    this.forwarder = directories.forwarder();
+    this.resolver = directories.resolver();
     this.fleet = fleet;
-    this.deadlines = deadlines;
-    this.ages = new DeletionAges(log, boards.archive()::runningMillis);
-    new DeletedBoardKeeper(boards, mirror, directory, router, ages, clock).start();
+    this.deadlines = means.deadlines();
+    this.clock = stack.clock();
+    this.ages = new DeletionAges(stack.log(), boards.archive()::runningMillis);
+    this.reporter =
+        new HeadReporter(
+            means, lanes.map(lane -> lane.reporter), boards, stack.liveness(), isFenced, clock);
+    this.heads = new HeadKeeper(reporter, mirror, directory, means.addresses(), deadlines, clock);
+    this.feeds =
+        new FeedRequests(mirror, resolver, this::askKeeper, boards.heap(), deadlines, clock);
+    new DeletedBoardKeeper(boards, mirror, directory, means.router(), ages, clock).start();
+  }
+
+  /** Whether another server's request is for {@link #serve}. */
+  public static boolean includes(Request request) {
+    return request instanceof CatalogRequest
+        || (request instanceof Request.Referral referral
+            && referral.request() instanceof CatalogRequest);
   }
 
   /** Answers a client's request exactly once, by the deadline. */
@@ -71,9 +98,15 @@ public final class Catalog {
   private void submitIfFinalized(
       CatalogRequest request, long deadlineNanos, Consumer<Answer> answer) {
     if (mirror.directory().format() < Formats.BOARD_MARKS) {
-      answer.accept(NOT_FINALIZED);
+      answer.accept(notFinalized(request));
     } else if (request instanceof CatalogRequest.Change change) {
       new MarkChange(change, resolver, directory, fleet, deadlines, deadlineNanos, answer).begin();
+    } else if (request instanceof CatalogRequest.Changes changes) {
+      feeds.submit(changes, deadlineNanos, answer);
+    } else if (request instanceof CatalogRequest.Search search) {
+      new FleetSearch(search, resolver, this::askKeeper, clock, deadlineNanos, answer).beginRound();
+    } else if (request instanceof CatalogRequest.ToKeeper) {
+      askKeeper(request, deadlineNanos, answer);
     } else if (request instanceof CatalogRequest.ToBoard direct) {
       resolver.submit(
           direct.board(), direct, deadlineNanos, reply -> answer.accept(reply.answer()));
@@ -82,10 +115,38 @@ public final class Catalog {
     }
   }
 
+  private static Answer notFinalized(CatalogRequest request) {
+    String remedy =
+        request instanceof CatalogRequest.SetDeleted
+            ? "; until then a board can only be erased for good, with `tessera board purge` or ?purge=true"
+            : "";
+    return new Answer.Invalid(
+        Answer.Invalid.Reason.NOT_POSSIBLE, "this needs `tessera upgrade finalize`" + remedy);
+  }
+
+  /** Only a server's first lane can be a keeper, and it knows best how to reach another. */
+  private void askKeeper(Request request, long deadlineNanos, Consumer<Answer> answer) {
+    if (lanes.own() != 0) {
+      long timeoutNanos = deadlineNanos - clock.nanos(); // Each lane has its own clock.
+      Consumer<Answer> back = lanes.callbackFrom(0, answer);
+      lanes.tell(0, first -> first.askKeeper(request, first.clock.nanos() + timeoutNanos, back));
+    } else if (mirror.isWhole()) {
+      heads.submit((CatalogRequest.ToKeeper) request, deadlineNanos, answer);
+    } else {
+      forwarder.refer(request, deadlineNanos, answer);
+    }
+  }
+
   /** Answers another server's request. */
-  public void serve(CatalogRequest request, Consumer<Answer> answer) {
+  public void serve(Request request, Consumer<Answer> answer) {
     if (request instanceof CatalogRequest.AskDeletionAge ask) {
       answer.accept(new Answer.Reached(ages.millisOf(ask.group(), ask.revision())));
+    } else if (request instanceof CatalogRequest.SurveyHeads survey) {
+      reporter.gather(survey, answer::accept);
+    } else if (request instanceof Request.Referral referral
+        && referral.request() instanceof CatalogRequest.ToKeeper question) {
+      heads.submit(
+          question, clock.nanos() + MILLISECONDS.toNanos(referral.timeoutMillis()), answer);
     } else {
       answer.accept(new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a server's request"));
     }

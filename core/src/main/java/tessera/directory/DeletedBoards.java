@@ -3,6 +3,7 @@ package tessera.directory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,10 @@ final class DeletedBoards {
   @Nullable BoardEntry writtenOff(String name) {
     DeletedBoard board = byName.get(name);
     return board == null ? null : board.writtenOff();
+  }
+
+  List<BoardEntry> writtenOff() {
+    return byName.values().stream().map(DeletedBoard::writtenOff).filter(Objects::nonNull).toList();
   }
 
   @Nullable Integer sealedEraOf(GroupId group) {

@@ -573,6 +573,11 @@ public final class Directory implements State, StreamedState, EraAware {
     return deletedBoards.writtenOff(board) != null;
   }
 
+  /** Returns the last entries of the boards that are written off. */
+  public List<BoardEntry> writtenOffBoards() {
+    return deletedBoards.writtenOff();
+  }
+
   /** Returns each kept copy once for each server that has it, as that server last reported it. */
   public List<Report.KeptCopy> keptCopies() {
     return copies.all().stream().filter(copy -> copy.isDeleted() == null).toList();

@@ -15,6 +15,7 @@ import tessera.base.ServerId;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.catalog.Catalog;
+import tessera.control.survey.SurveyRound;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.ClusterBootstrap;
@@ -89,16 +90,15 @@ final class ClientStack {
         new ReplicaLister(siblings.map(lane -> lane.replicaLister), inspector, clock);
     this.catalog =
         new Catalog(
+            siblings.map(lane -> lane.catalog),
+            stack,
             boardStack.boards,
-            mirror,
-            directoryStack.directory,
-            resolver,
-            directoryStack.router,
+            new Catalog.Directories(
+                mirror, directoryStack.directory, directoryStack.directoryForwarder, resolver),
+            new SurveyRound.Means(name, directoryStack.router, directoryStack.addresses, deadlines),
+            fencing.fence::isUp,
             (request, deadlineNanos, answer) ->
-                submit(request, deadlineNanos - clock.nanos(), answer),
-            stack.log(),
-            deadlines,
-            clock);
+                submit(request, deadlineNanos - clock.nanos(), answer));
     this.service =
         new NodeService(
             name,

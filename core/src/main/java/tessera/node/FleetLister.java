@@ -21,6 +21,7 @@ import tessera.directory.DirectoryMirror;
 import tessera.discovery.DirectoryForwarder;
 import tessera.group.api.Roster;
 import tessera.routing.RoutingRefusals;
+import tessera.routing.Slices;
 import tessera.runtime.Clock;
 
 /**

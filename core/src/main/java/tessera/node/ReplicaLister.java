@@ -7,6 +7,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import tessera.api.Service.ReplicaInfo;
 import tessera.api.Siblings;
+import tessera.routing.Slices;
 import tessera.runtime.Clock;
 
 /** Lists the replicas on all of a server's lanes. Each lane describes one slice in a turn. */

@@ -18,6 +18,7 @@ import tessera.api.StallDetector;
 import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.board.machine.BoardRefusals;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
@@ -345,6 +346,9 @@ final class RequestForwarder {
       } else if (answer instanceof Answer.Unknown) {
         inDoubt = true;
         run();
+      } else if (inDoubt && BoardRefusals.isAbortedByDeletion(answer)) {
+        // That answer promises that nothing is held, which the earlier attempt may yet do.
+        finish(new Answer.Unknown("a board of the edit is deleted: send it again"), null);
       } else if (answer instanceof Answer.Refused refused) {
         onRefused(from, refused);
       } else if (answer instanceof Answer.Invalid invalid) {
@@ -444,7 +448,9 @@ final class RequestForwarder {
         finish(
             new Answer.Unknown(route.board() + " has not told the edit's outcome: send it again"),
             null);
-      } else if ((request instanceof Request.History || request instanceof PastRequest)
+      } else if ((request instanceof Request.History
+              || request instanceof PastRequest
+              || request instanceof CatalogRequest)
           && goneAnswers > 0
           && !(answer instanceof Answer.Invalid invalid && !invalid.isGoneHere())
           && goneAnswers < route.roster().size()) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.CatalogAnswer;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
@@ -148,7 +149,9 @@ final class RpcServer {
       return;
     }
     var response = new RpcMessage.Response(call, reply);
-    if (!(reply.answer() instanceof Answer.Found || reply.answer() instanceof Answer.Edits)) {
+    if (!(reply.answer() instanceof CatalogAnswer
+        || reply.answer() instanceof Answer.Found
+        || reply.answer() instanceof Answer.Edits)) {
       rpcStreams.offer(peer, RpcStreams.CALLS, response);
     } else if ((isStep
             ? rpcStreams.offerForCut(peer, response)

@@ -7,12 +7,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import tessera.app.SearchingApp;
 import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.Build;
@@ -26,6 +28,26 @@ import tessera.base.ServerId;
 class CodecsTest {
   private static final BoardMarks MARKS =
       new BoardMarks(3, Map.of("port", "rtm"), BoardMarks.Condition.DELETED);
+  private static final EraId LATER = EraId.FIRST.then(9, -4);
+  private static final SearchingApp.Search SEARCH = new SearchingApp.Search("Aur", "IMO", "93");
+  private static final BoardSelection SELECTION =
+      new BoardSelection("rtm-*", new BoardSelection.Part(3, 16), List.of("rtm-n*"));
+  private static final BoardHead HEAD =
+      new BoardHead(BoardHead.Trust.BUSY, 41, 9, LATER, 900, true);
+  private static final FeedCursor CURSOR =
+      new FeedCursor(
+          -7,
+          "rtm-*",
+          SELECTION.part(),
+          "rtm-b",
+          new TreeMap<>(
+              Map.of(
+                  "rtm-a",
+                  new FeedCursor.Place(FeedCursor.Stage.DELETED, LATER, 41),
+                  "rtm-b",
+                  FeedCursor.Place.awaiting(true))));
+  private static final CatalogAnswer.State STATE =
+      new CatalogAnswer.State("north", "json", LATER, 9, StateHash.ZERO, new byte[] {'1'}, true);
   private static final Event.Snapshot LABELLED =
       new Event.Snapshot("north", 4, StateHash.ZERO, 1, new byte[] {'1'}, List.of())
           .with(new BoardFacts("json", MARKS.labels()));
@@ -108,6 +130,20 @@ class CodecsTest {
             new CatalogRequest.SetDeleted("north", true, false),
             new CatalogRequest.AskDeletionAge(7, 3),
             new Command.FindPurged("north"),
+            new CatalogRequest.ReadEdits("north", new EraMark(ERA, 41), 10, 2_000, true),
+            new CatalogRequest.ReadState("north", OptionalLong.of(3)),
+            new CatalogRequest.Find("north", SEARCH),
+            new CatalogRequest.SurveyHeads(
+                List.of(new Report.Site(new ServerId("s1"), new Address("h", 7400), "a")),
+                500,
+                List.of(7),
+                List.of(new CatalogRequest.SurveyHeads.Scan("rtm-*", SEARCH))),
+            new CatalogRequest.ListBoards(SELECTION, List.of("port:rtm"), true, "a", 10),
+            new Request.Referral(new CatalogRequest.ListHeads(SELECTION, true), 9),
+            new CatalogRequest.ListHeads(SELECTION, true),
+            new CatalogRequest.ListCandidates(SELECTION, SEARCH),
+            new CatalogRequest.Changes(SELECTION, CURSOR, true, 30),
+            new CatalogRequest.Search(SELECTION, SEARCH),
             new Request.Edit(
                 "ines",
                 "9f2c",
@@ -249,6 +285,30 @@ class CodecsTest {
         AnswerCodec::read,
         List.of(
             new CatalogAnswer.Marks("north", MARKS, true),
+            new CatalogAnswer.Run(ERA, List.of(), 41, CatalogAnswer.Run.End.DELETED),
+            new CatalogAnswer.Jump(7),
+            STATE,
+            new CatalogAnswer.Surveyed(
+                List.of(
+                    new CatalogAnswer.Surveyed.Word(
+                        7, 1, HEAD, -5, 140, MARKS.labels(), List.of(2)))),
+            new CatalogAnswer.Heads(
+                List.of(new CatalogAnswer.Heads.Entry("north", "json", HEAD, MARKS.labels())),
+                "north",
+                true,
+                false),
+            new CatalogAnswer.Page(
+                List.of(
+                    new FeedEvent.State(FeedEvent.State.Reason.JUMP, STATE),
+                    new FeedEvent.Fate("north", FeedEvent.Fate.Type.PURGED)),
+                CURSOR,
+                3,
+                List.of("south")),
+            new CatalogAnswer.Matches(
+                List.of(new CatalogAnswer.Matches.Match("north", 4, "c1", new byte[] {'1'})),
+                true,
+                false,
+                List.of("south")),
             new Answer.Found(LABELLED),
             new Answer.Cut(List.of(LABELLED)),
             new Answer.Confirmed(Map.of("north", 42L, "south", 7L)),

@@ -22,6 +22,7 @@ import tessera.server.cli.AuditCommand;
 import tessera.server.cli.BackupCommand;
 import tessera.server.cli.BackupExportCommand;
 import tessera.server.cli.BoardCommands;
+import tessera.server.cli.ChangesCommand;
 import tessera.server.cli.InitCommand;
 import tessera.server.cli.Logging;
 import tessera.server.cli.OptionDefaults;
@@ -29,6 +30,7 @@ import tessera.server.cli.PolicyCommand;
 import tessera.server.cli.ReleaseInfo;
 import tessera.server.cli.RestoreCommand;
 import tessera.server.cli.SalvageCommand;
+import tessera.server.cli.SearchCommand;
 import tessera.server.cli.SecretsCommand;
 import tessera.server.cli.ServerCommand;
 import tessera.server.cli.ServerCommands;
@@ -133,6 +135,8 @@ public final class Main {
         .addSubcommand(new StatusCommand())
         .addSubcommand(new SlowCommand())
         .addSubcommand(new BoardCommands())
+        .addSubcommand(new SearchCommand())
+        .addSubcommand(new ChangesCommand())
         .addSubcommand(new UpgradeCommands())
         .addSubcommand(new AuditCommand())
         .addSubcommand(

@@ -512,9 +512,24 @@ public final class EditHistory {
    */
   public Runnable read(
       String board, long after, long count, BooleanSupplier isWanted, Consumer<HistoryPage> done) {
+    return read(board, after, count, false, isWanted, done);
+  }
+
+  /** Works like the other form. A read that yields waits while any other does. */
+  public Runnable read(
+      String board,
+      long after,
+      long count,
+      boolean yields,
+      BooleanSupplier isWanted,
+      Consumer<HistoryPage> done) {
     var read =
         new PageRead(board, after, (int) Math.min(count, HistoryPage.MAX_EDITS), isWanted, done);
-    budget().add(this, read);
+    if (yields) {
+      budget().addLast(read);
+    } else {
+      budget().add(this, read);
+    }
     return () -> budget().remove(this, read);
   }
 

@@ -2,6 +2,7 @@ package tessera.board.history;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,7 +15,7 @@ import tessera.api.ServerHeap;
 /**
  * Bounds the memory that readers of history take on one server, whether they are requests or
  * watchers that catch up. Only so many pages are read at a time. The other reads wait, and their
- * boards take turns.
+ * boards take turns. Feeds yield to all other readers, except for one turn in several.
  */
 public final class HistoryBudget {
   /** The most heap that a page takes while it is read: its operations, and an event for each. */
@@ -29,6 +30,8 @@ public final class HistoryBudget {
   /** Backlogged clients are sent little at a time, so most of a whole page would be wasted. */
   private static final int SMALL_PAGES_PER_PAGE = 64;
 
+  private static final int TURNS_PER_YIELDING_READ = 8;
+
   /** A read that waits for its turn. */
   interface Read {
     /** Returns false if it is no longer wanted. Otherwise {@link #onPageRead} must follow. */
@@ -39,6 +42,8 @@ public final class HistoryBudget {
   private final long maxPages;
   private final long maxBacklogBytes;
   private final Map<EditHistory, Set<Read>> waiting = new LinkedHashMap<>();
+  private final ArrayDeque<Read> yielding = new ArrayDeque<>();
+  private int turns;
   private int waitingCount;
   private int pages;
   private long backlogBytes;
@@ -78,6 +83,12 @@ public final class HistoryBudget {
     startSome();
   }
 
+  /** Adds a read that yields. The servers that read for feeds bound the number of those. */
+  void addLast(Read read) {
+    yielding.add(read);
+    startSome();
+  }
+
   /** Has no effect if the read has started. */
   void remove(EditHistory history, Read read) {
     Set<Read> reads = waiting.get(history);
@@ -106,8 +117,10 @@ public final class HistoryBudget {
       return;
     }
     isStarting = true;
-    while (pages < maxPages && !waiting.isEmpty()) {
-      Read next = takeNext();
+    while (pages < maxPages && !(waiting.isEmpty() && yielding.isEmpty())) {
+      boolean isTurnOfFeeds =
+          waiting.isEmpty() || (!yielding.isEmpty() && ++turns % TURNS_PER_YIELDING_READ == 0);
+      Read next = isTurnOfFeeds ? yielding.remove() : takeNext();
       pages++;
       if (!next.start()) {
         pages--;

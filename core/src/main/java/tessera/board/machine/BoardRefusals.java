@@ -144,8 +144,10 @@ public final class BoardRefusals {
     return aborted(board, "board " + board + " was deleted, and the others released their holds");
   }
 
-  public static boolean isAbortedByDeletion(Answer.@Nullable Rejected given) {
-    return given != null && given.equals(abortedByDeletion(given.board()));
+  public static boolean isAbortedByDeletion(@Nullable Answer given) {
+    return given instanceof Answer.Rejected no
+        && no.reason().equals(Answer.Rejected.ABORTED)
+        && no.equals(abortedByDeletion(no.board()));
   }
 
   /**

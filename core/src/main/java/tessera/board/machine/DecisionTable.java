@@ -160,9 +160,6 @@ public final class DecisionTable {
     if (objection.isWorthRetrying() && redoneMove.close(edit.id(), edit.atMillis())) {
       return RedoneMove.CLOSED;
     }
-    if (BoardRefusals.isAbortedByDeletion(objection) && !decide.votes().isEmpty()) {
-      objection = BoardRefusals.abortedByDeletionAfterHolds(objection.board());
-    }
     Answer outcome = outcomeOf(edit.id(), objection);
     dedupTable.remember(
         edit.id(), edit.atMillis(), edit.settled(), EditOutcome.of(outcome, edit.fingerprint()));

@@ -252,7 +252,9 @@ public final class TimestampQueue {
     if (isDeleted) {
       // Unlike an edit of one board, a move must get a recorded outcome. Its votes are about to be
       // released, and a copy that carries them could otherwise commit once the board is back.
-      return BoardRefusals.abortedByDeletion(content.name());
+      return decider == null
+          ? BoardRefusals.abortedByDeletionAfterHolds(content.name())
+          : BoardRefusals.abortedByDeletion(content.name());
     }
     if (size() >= MAX_OPEN || openBytes + part.opsJson().length > MAX_OPEN_BYTES) {
       return BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");

@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -32,27 +30,14 @@ import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.FleetPosition;
 import tessera.discovery.AddressDistributor;
-import tessera.group.api.Roster;
 import tessera.liveness.FailureDetector;
 import tessera.liveness.Liveness.Verdict;
 import tessera.routing.Route;
 import tessera.routing.Router;
-import tessera.routing.ServerRequestHandler;
 import tessera.routing.TimeoutQueue;
 
-/**
- * Collects status from many servers within a deadline. A long list is split into shares, and one
- * delegate in each share surveys the rest of it, so no server contacts more than a few others. Only
- * a server's first lane is asked, and it answers for all of them.
- */
+/** Collects status from many servers within a deadline, along the tree of a {@link SurveyRound}. */
 public final class FleetSurvey {
-  private static final int FAN_OUT = 16;
-
-  /**
-   * How many servers of a share are tried as its delegate in one call, in case the first is down.
-   */
-  private static final int DELEGATES = 3;
-
   /** Beyond this many in one answer, replicas are left out. */
   private static final int MAX_REPLICAS = 50_000;
 
@@ -80,6 +65,7 @@ public final class FleetSurvey {
   private final FailureDetector liveness;
   private final AddressDistributor addresses;
   private final TimeoutQueue deadlines;
+  private final SurveyRound.Means means;
   private BiConsumer<RollCall, Consumer<Boolean>> answerer = (unused, reply) -> reply.accept(false);
 
   public FleetSurvey(
@@ -102,6 +88,7 @@ public final class FleetSurvey {
     this.router = router;
     this.liveness = liveness;
     this.deadlines = deadlines;
+    this.means = new SurveyRound.Means(self, router, addresses, deadlines);
   }
 
   public void gather(
@@ -219,8 +206,7 @@ public final class FleetSurvey {
   /** Sends a command to one of these servers, which executes it locally. */
   public void call(
       List<ServerId> servers, Command command, long deadlineNanos, Consumer<Answer> answer) {
-    var route = new Route("the server", ServerRequestHandler.GROUP, new Roster(servers));
-    router.submit(route, command, deadlineNanos, reply -> answer.accept(reply.answer()));
+    means.call(servers, command, deadlineNanos, answer);
   }
 
   /** Reports whether the board completes a read barrier within the timeout. */
@@ -298,48 +284,42 @@ public final class FleetSurvey {
     }
   }
 
-  private final class PendingSurvey {
+  private final class PendingSurvey extends SurveyRound {
     private final Command.Survey survey;
     private final Consumer<Report.Findings> done;
-    private final long deadlineNanos;
     private final List<Report.Vitals> vitals = new ArrayList<>();
     private final List<Report.Replica> replicas = new ArrayList<>();
-    private final Map<ServerId, Report.Site> sites = new HashMap<>();
-    private int open = 1;
 
     PendingSurvey(Command.Survey survey, Consumer<Report.Findings> done) {
+      super(means, survey.servers(), survey.sites(), survey.timeoutMillis());
       this.survey = survey;
       this.done = done;
-      survey.sites().forEach(site -> sites.put(site.server(), site));
-      this.deadlineNanos = deadlines.nanos() + MILLISECONDS.toNanos(survey.timeoutMillis());
     }
 
-    void begin() {
-      List<ServerId> others = survey.servers().stream().filter(id -> !id.equals(self)).toList();
-      int share = Math.max(1, (others.size() + FAN_OUT - 1) / FAN_OUT);
-      for (int from = 0; from < others.size(); from += share) {
-        open++;
-        delegate(others.subList(from, Math.min(others.size(), from + share)));
-      }
-      if (others.size() == survey.servers().size()) {
-        endShare();
-      } else if (survey.rollCall() == null) {
-        addOwnFindings();
-      } else {
-        RollCall rollCall = survey.rollCall();
-        lanes.<Boolean>askAll(
-            (lane, isDone) -> lane.answerer.accept(rollCall, isDone),
-            areDone -> {
-              if (areDone.contains(false)) {
-                endShare();
-              } else {
-                addOwnFindings();
-              }
-            });
-      }
+    @Override
+    protected Request surveyOf(List<ServerId> share, List<Report.Site> sites, long timeoutMillis) {
+      return new Command.Survey(share, survey.subjects(), timeoutMillis, sites, survey.rollCall());
     }
 
-    private void addOwnFindings() {
+    @Override
+    protected void examineSelf(Runnable then) {
+      RollCall rollCall = survey.rollCall();
+      if (rollCall == null) {
+        addOwnFindings(then);
+        return;
+      }
+      lanes.<Boolean>askAll(
+          (lane, isDone) -> lane.answerer.accept(rollCall, isDone),
+          areDone -> {
+            if (areDone.contains(false)) {
+              then.run();
+            } else {
+              addOwnFindings(then);
+            }
+          });
+    }
+
+    private void addOwnFindings(Runnable then) {
       long ownCluster = cluster.getAsLong();
       lanes.readAll(
           lane -> lane.examine(survey.subjects(), ownCluster),
@@ -349,68 +329,23 @@ public final class FleetSurvey {
                     all.stream().map(it -> it.vitals().get(0)).reduce(Report.Vitals::plus).stream()
                         .toList(),
                     all.stream().flatMap(it -> it.replicas().stream()).toList()));
-            endShare();
+            then.run();
           });
     }
 
-    void relay(ServerId relay, Runnable onFailure) {
-      open++;
-      call(
-          List.of(relay),
-          surveyOf(survey.servers()),
-          deadlineNanos,
-          answer -> {
-            if (answer instanceof Report.Findings findings) {
-              add(findings);
-            } else {
-              onFailure.run();
-            }
-            endShare();
-          });
-    }
-
-    private void delegate(List<ServerId> share) {
-      List<ServerId> delegates = share.subList(0, Math.min(DELEGATES, share.size()));
-      Command.Survey theirs = surveyOf(share);
-      sitesOf(delegates).forEach(addresses::learn);
-      call(
-          delegates,
-          theirs,
-          deadlineNanos,
-          answer -> {
-            if (answer instanceof Report.Findings findings) {
-              add(findings);
-            } else if (share.size() > DELEGATES && theirs.timeoutMillis() > 0) {
-              delegate(share.subList(DELEGATES, share.size()));
-              return;
-            }
-            endShare();
-          });
-    }
-
-    /**
-     * Gives the delegate a shorter timeout, so that it can give up on silent servers and still
-     * answer in time.
-     */
-    private Command.Survey surveyOf(List<ServerId> share) {
-      long timeoutMillis = NANOSECONDS.toMillis(deadlineNanos - deadlines.nanos()) * 3 / 4;
-      return new Command.Survey(
-          share, survey.subjects(), timeoutMillis, sitesOf(share), survey.rollCall());
-    }
-
-    private List<Report.Site> sitesOf(List<ServerId> servers) {
-      return servers.stream().map(sites::get).filter(Objects::nonNull).toList();
-    }
-
-    private void add(Report.Findings findings) {
+    @Override
+    protected boolean add(Answer answer) {
+      if (!(answer instanceof Report.Findings findings)) {
+        return false;
+      }
       vitals.addAll(findings.vitals());
       findings.replicas().stream().limit(MAX_REPLICAS - replicas.size()).forEach(replicas::add);
+      return true;
     }
 
-    private void endShare() {
-      if (--open == 0) {
-        done.accept(new Report.Findings(vitals, replicas));
-      }
+    @Override
+    protected void finish() {
+      done.accept(new Report.Findings(vitals, replicas));
     }
   }
 }

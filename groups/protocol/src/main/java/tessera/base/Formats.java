@@ -166,7 +166,10 @@ public final class Formats {
   /** Some edits in a history carry the state before them, and a board serves its past states. */
   public static final int BASES = 13;
 
-  /** A board has labels, and a deletion that can be undone, which the directory notes. */
+  /**
+   * A board has labels, and a deletion that can be undone, which the directory notes. Servers
+   * survey the boards' heads.
+   */
   public static final int BOARD_MARKS = 13;
 
   /** An edit of one board can name the {@code seq} at which alone it applies. */

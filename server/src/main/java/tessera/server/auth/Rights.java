@@ -1,6 +1,8 @@
 package tessera.server.auth;
 
 import java.util.List;
+import java.util.stream.Stream;
+import tessera.api.Globs;
 import tessera.api.RecoveredName;
 
 /**
@@ -29,9 +31,6 @@ public record Rights(
 
   public static final int MAX_SUBJECT_CHARS = 256;
 
-  /** In a glob, only a star matches a star. */
-  private static final String ANY_ENDING = "*";
-
   /** Creates the rights of a token that states no name, and manages no board. */
   public Rights(
       String subject,
@@ -53,11 +52,11 @@ public record Rights(
 
   /** Making a board with a {@link RecoveredName} takes the right to both names. */
   public boolean mayCreate(String board) {
-    return admin || (Globs.anyMatches(create, board) && covers(create, board));
+    return admin || (Globs.anyMatches(create, board) && Globs.cover(create, board));
   }
 
   public boolean mayManage(String board) {
-    return admin || covers(manage, board);
+    return admin || Globs.cover(manage, board);
   }
 
   public boolean mayReadMetrics() {
@@ -69,22 +68,16 @@ public record Rights(
   }
 
   public boolean mayWrite(String board) {
-    return admin || covers(write, board);
+    return admin || Globs.cover(write, board);
   }
 
   public boolean mayRead(String board) {
-    return mayWrite(board) || covers(read, board);
+    return mayWrite(board) || Globs.cover(read, board);
   }
 
-  /**
-   * The rights to a {@link RecoveredName} are those to its original, whatever its own name matches.
-   * If that name has only the beginning of the original's, a glob must match every possible ending.
-   */
-  private static boolean covers(List<String> globs, String board) {
-    return RecoveredName.mayMatch(board)
-        ? RecoveredName.originalsOf(board, ANY_ENDING).stream()
-            .allMatch(it -> Globs.anyMatches(globs, it))
-        : Globs.anyMatches(globs, board);
+  /** Returns the globs that together cover what it may read. */
+  public List<String> readable() {
+    return admin ? List.of("*") : Stream.concat(read.stream(), write.stream()).toList();
   }
 
   public boolean hasExpired(long nowMillis) {

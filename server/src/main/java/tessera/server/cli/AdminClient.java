@@ -38,6 +38,7 @@ public final class AdminClient {
   private final Consumer<String> onWait;
   private @Nullable String command;
   private int allowedStatus;
+  private boolean keepsNumbers;
 
   public record Response(int status, JsonNode body) {
     String message() {
@@ -61,6 +62,12 @@ public final class AdminClient {
 
   AdminClient allowing(int status) {
     allowedStatus = status;
+    return this;
+  }
+
+  /** Has answers read as {@link ExactJson}, since they hold users' data. */
+  AdminClient keepingNumbers() {
+    keepsNumbers = true;
     return this;
   }
 
@@ -164,8 +171,12 @@ public final class AdminClient {
 
   private Response responseOf(int status, @Nullable InputStream body) throws IOException {
     try (InputStream in = body) {
+      byte[] json = in == null ? new byte[0] : in.readAllBytes();
       return new Response(
-          status, JsonMapper.shared().readTree(in == null ? InputStream.nullInputStream() : in));
+          status,
+          keepsNumbers
+              ? ExactJson.read(new String(json, UTF_8))
+              : JsonMapper.shared().readTree(json));
     } catch (JacksonException e) {
       if (mayPass(status)) {
         // A proxy answers with a page of its own while the server behind it restarts.

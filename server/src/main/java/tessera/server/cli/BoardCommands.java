@@ -80,20 +80,6 @@ public final class BoardCommands extends DiffCommands {
     remote.say(answer, board + (answer.path("created").asBoolean() ? " is made." : " exists."));
   }
 
-  @Command(description = "Lists the boards, and the kept copies.")
-  void list(@Mixin RemoteOptions remote) throws InterruptedException {
-    remote.show(
-        remote.get("/v1/boards"),
-        answer -> {
-          var table = new TextTable("BOARD", "APP", "STATE", "REPLICAS", "ROSTER", "AFFINITY");
-          for (JsonNode board : answer.path("boards")) {
-            table.addFields(board, "board", "app", "state", "size", "roster", "affinity");
-          }
-          table.print();
-          CopyReport.printKept(answer.findValues("kept"));
-        });
-  }
-
   @Command(
       description =
           "Shows a board's view, how far each replica has come, and any half-applied moves.")

@@ -12,8 +12,65 @@ import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The subcommands of {@code tessera board} that label boards, delete them and bring them back. */
+/**
+ * The subcommands of {@code tessera board} that list and label boards, delete them and bring them
+ * back.
+ */
 abstract class CatalogCommands {
+  @Command(
+      description = {
+        "Lists the boards that the token may read, with their labels.",
+        "Without an option, an admin is shown their servers instead, and the kept copies."
+      })
+  void list(
+      @Option(names = "--match", paramLabel = "GLOB", description = "Only these; * is anything.")
+          @Nullable String match,
+      @Option(names = "--label", paramLabel = "NAME=VALUE", description = "Only those with it.")
+          @Nullable List<String> labels,
+      @Option(names = "--deleted", description = "Deleted boards too.") boolean includesDeleted,
+      @Mixin RemoteOptions remote)
+      throws InterruptedException {
+    var query =
+        new UrlQuery().with("match", match).with("deleted", includesDeleted ? "true" : null);
+    for (String label : requireNonNullElse(labels, List.<String>of())) {
+      query = query.with("label", label.replaceFirst("=", ":"));
+    }
+    JsonNode all = remote.get("/v1/boards" + query);
+    for (JsonNode page = all; page.has("next"); ) {
+      page = remote.get("/v1/boards" + query.with("after", page.path("next").asString()));
+      page.path("boards").forEach(all.withArray("boards")::add);
+      page.path("unavailable").forEach(all.withArray("unavailable")::add);
+    }
+    ((ObjectNode) all).remove("next");
+    remote.show(
+        all, all.has("unavailable") ? CatalogCommands::printHeads : CatalogCommands::printRosters);
+  }
+
+  private static void printHeads(JsonNode answer) {
+    var table = new TextTable("BOARD", "APP", "STATE", "SEQ", "BYTES", "LABELS");
+    for (JsonNode it : answer.path("boards")) {
+      String state = it.path("deleted").asBoolean() ? "deleted" : "ready";
+      table.add(
+          it.path("board"),
+          it.path("app"),
+          state,
+          it.path("seq"),
+          it.path("bytes"),
+          textOf(it.path("labels")));
+    }
+    answer.path("unavailable").forEach(board -> table.add(board, "-", "unavailable", "-", "-", ""));
+    table.print();
+  }
+
+  private static void printRosters(JsonNode answer) {
+    var table = new TextTable("BOARD", "APP", "STATE", "REPLICAS", "ROSTER", "AFFINITY");
+    for (JsonNode board : answer.path("boards")) {
+      table.addFields(board, "board", "app", "state", "size", "roster", "affinity");
+    }
+    table.print();
+    CopyReport.printKept(answer.findValues("kept"));
+  }
+
   @Command(description = "Sets or removes a board's labels, and shows them.")
   void label(
       @Parameters(paramLabel = "BOARD", index = "0") String board,

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tessera.api.CatalogRequest;
 import tessera.api.PastRequest;
 import tessera.api.Request;
 import tessera.board.Board;
@@ -77,6 +78,9 @@ final class BoardLanes {
       return laneFor(firstLocalBoardOf(edit.parts()));
     } else if (request instanceof Request.Read read) {
       return laneFor(read.board());
+    } else if (request instanceof CatalogRequest.Changes changes) {
+      return Math.floorMod(
+          changes.selection().glob().hashCode() + changes.selection().part().index(), lanes);
     } else if (request instanceof PastRequest past) {
       return laneFor(past.board());
     }

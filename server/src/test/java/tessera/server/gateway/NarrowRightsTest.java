@@ -17,7 +17,17 @@ import tessera.server.testing.Http;
 /** The rights to read metrics, to take backups and to make boards each open one route. */
 final class NarrowRightsTest {
   private static final List<String> OPEN_TO_ANY_TOKEN =
-      List.of("/v1/cluster", "/v1/placement", "/v1/openapi.json", "/healthz", "/readyz", "/v1/ws");
+      List.of(
+          "/v1/cluster",
+          "/v1/placement",
+          "/v1/openapi.json",
+          "/healthz",
+          "/readyz",
+          "/v1/ws",
+          // These show only what the token may read.
+          "/v1/boards",
+          "/v1/changes",
+          "/v1/search");
 
   @AutoClose private final FakeServer server = new FakeServer();
 
@@ -68,9 +78,11 @@ final class NarrowRightsTest {
     for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
       String path = route.path().pattern().replace("([^/]*)", "north");
       String body =
-          path.equals("/v1/reads")
-              ? "{'boards':['north']}"
-              : "{'client':'c','n':1,'boards':{'north':[]}}";
+          switch (path) {
+            case "/v1/reads" -> "{'boards':['north']}";
+            case "/v1/diffs" -> "{'from':{'board':'north'},'to':{'board':'north'}}";
+            default -> "{'client':'c','n':1,'boards':{'north':[]}}";
+          };
       if (!OPEN_TO_ANY_TOKEN.contains(path)
           && !route.path().matcher("/").matches()
           && http.send(route.method().name(), path, body).code() != 403) {

@@ -66,6 +66,10 @@ class OpenApiTest {
     String revert = "{'client': 'r', 'n': %d, 'toSeq': 0, 'ifSeq': 1}";
     expect(200, "POST", "/v1/boards/doc/revert", revert.formatted(1));
     expect(409, "POST", "/v1/boards/doc/revert", revert.formatted(2));
+    expect(200, "POST", "/v1/changes", "{'boards': 'd*', 'part': [0, 1], 'waitMs': 10}");
+    expect(400, "POST", "/v1/changes", "{'cursor': 'none'}");
+    expect(200, "GET", "/v1/boards?match=d*&deleted=true&limit=5", "");
+    expect(200, "GET", "/v1/search?vessel=Aurora", "");
   }
 
   private void lookInside() throws Exception {

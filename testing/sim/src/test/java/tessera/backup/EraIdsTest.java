@@ -20,15 +20,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
+import tessera.api.BoardSelection;
+import tessera.api.CatalogAnswer;
 import tessera.api.Command;
 import tessera.api.EraId;
 import tessera.api.EraMark;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.base.ClusterId;
 import tessera.base.ServerId;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedConsumer;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 
@@ -61,6 +65,49 @@ class EraIdsTest {
 
     assertChanged(answer);
     assertThat(new String(read("north").stateJson(), UTF_8)).contains("\"new\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFeedGoesOnThroughARestoreThatReusesItsSeqsAndABoardsName(boolean keepsSeqs) {
+    var consumer = new SimulatedConsumer(BoardSelection.ALL);
+    drain(consumer);
+    fleet.runUntil(fleet.planner("ivo").submit(fleet.boards().get(1))::isConfirmed);
+    BackupArchive archive = backUp();
+    var behind = consumer.splitOff(BoardSelection.Part.WHOLE);
+    confirm("north", null, Ops.book("lost", "B1", 2, 3));
+    List.of("east", "west").forEach(this::create);
+    confirm("east", null, Ops.book("lost", "B1", 2, 3));
+    drain(consumer);
+
+    long firstSeq = Restore.seqAt(fleet.server(A).wallMillis());
+    restore(archive, keepsSeqs ? KEEP_SEQS : OptionalLong.of(firstSeq));
+    create("east");
+    for (String board : List.of("north", "east")) {
+      confirm(board, null, Ops.book("new", "B1", 4, 5));
+      confirm(board, null, Ops.book("newer", "B1", 5, 6));
+    }
+
+    for (SimulatedConsumer each : List.of(consumer, behind)) {
+      drain(each);
+      assertThat(each.boards()).containsExactly("east", "north", "south");
+      each.boards().forEach(board -> assertThat(each.hashOf(board)).isEqualTo(read(board).hash()));
+    }
+  }
+
+  private void create(String board) {
+    byte[] init = "{\"berths\":[\"B1\"]}".getBytes(UTF_8);
+    assertThat(ask(new Request.CreateBoard(board, "berth-plan", 3, "", List.of(), init)))
+        .isInstanceOf(Answer.Created.class);
+  }
+
+  private void drain(SimulatedConsumer consumer) {
+    CatalogAnswer.Page page;
+    do {
+      page = (CatalogAnswer.Page) ask(consumer.nextRequest(0));
+      consumer.store(page);
+    } while (!page.events().isEmpty());
+    assertThat(page.unavailable()).isEmpty();
   }
 
   @Test
@@ -297,6 +344,7 @@ class EraIdsTest {
   }
 
   private void restore(BackupArchive archive, OptionalLong firstSeq) {
+    int lineage = ClusterId.lineageOf(archive.manifest().cluster());
     fleet = SimulatedFleet.unchecked(100 + ++restores, LAYOUT);
     for (var step : Request.FoundCluster.Step.values()) {
       if (step == Request.FoundCluster.Step.END_RESTORE) {
@@ -305,7 +353,7 @@ class EraIdsTest {
         fleet.runUntil(() -> !done.isEmpty());
       }
       if (step != Request.FoundCluster.Step.INIT) {
-        assertThat(ask(new Request.FoundCluster(step, 0))).isInstanceOf(Answer.Created.class);
+        assertThat(ask(new Request.FoundCluster(step, lineage))).isInstanceOf(Answer.Created.class);
         fleet.runFor(Duration.ofSeconds(5));
       }
     }

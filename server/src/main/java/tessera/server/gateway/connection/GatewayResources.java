@@ -23,6 +23,9 @@ public final class GatewayResources {
   /** A WebSocket frame may be this long. */
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
+  /** This holds one of the largest frames or bodies, with the growth of its buffer. */
+  private static final long LEAST_ARRIVING_BYTES = 25 << 20;
+
   static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** A generous estimate of the memory that a connection uses without being charged for it. */
@@ -78,7 +81,7 @@ public final class GatewayResources {
     heap.countClients(() -> inFlight.usedBytes() + unsent.usedBytes() + watches.usedBytes());
     long bytesEach = hasTls ? 2 * CONNECTION_BYTES : CONNECTION_BYTES;
     connectionsForHeap = Math.min(65_536, HEAP_BYTES / bytesEach);
-    maxArrivingBytesPerLoop = Math.max(2L * MAX_FRAME_BYTES, HEAP_BYTES / 8 / loops);
+    maxArrivingBytesPerLoop = Math.max(LEAST_ARRIVING_BYTES, HEAP_BYTES / 8 / loops);
   }
 
   private ConnectionMemoryBudget budget(long maxBytesEach, LongSupplier limit) {

@@ -1,12 +1,95 @@
 package tessera.server.gateway.http;
 
+import static java.util.Objects.requireNonNullElse;
+import static tessera.server.gateway.json.RequestDeniedException.malformed;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tessera.api.BoardMarks;
+import tessera.api.BoardSelection;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
+import tessera.app.SearchingApp;
 import tessera.server.gateway.connection.RequestValidator;
+import tessera.server.gateway.json.ClientRequest;
 
-/** Handles the routes about boards as wholes: their labels and their deletion. */
+/** Handles the routes about boards as wholes: their labels, deletion, listing, feed and search. */
 final class CatalogRoutes {
+  private static final int USUAL_BOARDS = 1_000;
+  private static final int MAX_BOARDS = 10_000;
+  private static final int MIN_VESSEL_CHARS = 3;
+
   private CatalogRoutes() {}
+
+  static void list(HttpRoutes.Exchange exchange) {
+    RequestValidator bearer = exchange.bearer();
+    ClientRequest message = exchange.message();
+    Map<String, List<String>> given = exchange.parameters();
+    if (bearer.rights().admin()
+        && Stream.of("match", "label", "deleted", "after", "limit").noneMatch(given::containsKey)) {
+      exchange.administer(bearer, new Command.ListBoards());
+      return;
+    }
+    List<String> labels = given.getOrDefault("label", List.of());
+    if (labels.size() > BoardMarks.MAX_LABELS
+        || labels.stream().anyMatch(it -> it.indexOf(':', 1) < 0)) {
+      throw malformed(
+          "write each \"label\" as NAME:VALUE, and give at most " + BoardMarks.MAX_LABELS);
+    } else if (message.limit == 0) {
+      throw malformed("\"limit\" must be 1 or more");
+    }
+    String after = requireNonNullElse(exchange.text("after"), "");
+    exchange.ask(
+        new CatalogRequest.ListBoards(
+            selection(exchange, bearer),
+            labels,
+            exchange.flag("deleted"),
+            after.isEmpty() ? after : RequestValidator.boardId(after),
+            message.limit == ClientRequest.ABSENT
+                ? USUAL_BOARDS
+                : (int) Math.min(message.limit, MAX_BOARDS)),
+        RequestValidator.timeoutMillis(message));
+  }
+
+  static void search(HttpRoutes.Exchange exchange) {
+    RequestValidator bearer = exchange.bearer();
+    ClientRequest message = exchange.message();
+    String vessel = exchange.text("vessel");
+    String field = exchange.text("field");
+    int colon = field == null ? -1 : field.indexOf(':');
+    if (vessel == null && field == null) {
+      throw malformed("a search needs \"vessel\" or \"field\"");
+    } else if (vessel != null && vessel.codePointCount(0, vessel.length()) < MIN_VESSEL_CHARS) {
+      throw malformed("\"vessel\" takes the first three or more characters of a name");
+    } else if (field != null && colon < 1) {
+      throw malformed("write \"field\" as NAME:VALUE, such as IMO:9321483");
+    }
+    var search =
+        new SearchingApp.Search(
+            requireNonNullElse(vessel, ""),
+            field == null ? "" : field.substring(0, colon),
+            field == null ? "" : field.substring(colon + 1));
+    exchange.ask(
+        new CatalogRequest.Search(selection(exchange, bearer), search),
+        RequestValidator.timeoutMillis(message));
+  }
+
+  private static BoardSelection selection(HttpRoutes.Exchange exchange, RequestValidator bearer) {
+    String glob = ChangesParser.glob("match", exchange.text("match"));
+    return new BoardSelection(glob, BoardSelection.Part.WHOLE, bearer.rights().readable());
+  }
+
+  /** A {@code timeoutMs} covers the wait too. Without one, the usual time follows the wait. */
+  static void changes(HttpRoutes.Exchange exchange) {
+    RequestValidator bearer = exchange.bearer();
+    ClientRequest message = exchange.message();
+    var body = new ChangesParser(exchange.body());
+    CatalogRequest.Changes request = body.toRequest(bearer.rights().readable());
+    message.timeoutMillis = body.count("timeoutMs", message.timeoutMillis);
+    long waitMillis = message.timeoutMillis == ClientRequest.ABSENT ? request.waitMillis() : 0;
+    exchange.ask(request, waitMillis + RequestValidator.timeoutMillis(message));
+  }
 
   static void label(HttpRoutes.Exchange exchange) {
     RequestValidator bearer = exchange.bearer();

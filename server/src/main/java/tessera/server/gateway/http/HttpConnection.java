@@ -47,8 +47,8 @@ import tessera.server.gateway.connection.ArrivalClock;
 import tessera.server.gateway.connection.ConnectionDrainer;
 import tessera.server.gateway.connection.SlowReaderGuard;
 import tessera.server.gateway.connection.SlowSenderGuard;
-import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
+import tessera.server.gateway.json.RequestKind;
 import tessera.server.gateway.websocket.WebSocketConnection;
 
 /**
@@ -80,6 +80,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private static final class Incoming {
     final HttpRequest head;
     final long headBytes;
+    final int maxBytes;
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     long bytes;
     long arrivalNanos;
@@ -90,12 +91,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     Incoming(HttpRequest head) {
       this.head = head;
       this.headBytes = HttpRequestReader.heldBytes(head);
+      this.maxBytes = HttpRoutes.maxBodyBytes(head);
       this.keepAlive = HttpUtil.isKeepAlive(head);
     }
 
     /** The body's buffer grows by doubling, and later there is a parsed copy of the body. */
     long heldBytes() {
-      return headBytes + 2 * Math.min(bytes, ClientRequest.MAX_BYTES);
+      long held = Math.min(bytes, maxBytes);
+      return headBytes + held + Math.min(held, RequestKind.MAX_LARGE_BYTES / 2);
     }
 
     void stopWaiting() {
@@ -188,8 +191,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } else if (part instanceof HttpContent content) {
       onContent(context, request, content);
     } else if (HttpUtil.is100ContinueExpected(request.head)) {
-      if (HttpUtil.getContentLength(request.head, 0L) > ClientRequest.MAX_BYTES) {
-        giveUp(context, request, RequestDeniedException.tooLarge());
+      if (HttpUtil.getContentLength(request.head, 0L) > request.maxBytes) {
+        giveUp(context, request, RequestDeniedException.tooLarge(request.maxBytes));
       } else if (!serving && waiting.isEmpty()) {
         context.writeAndFlush(
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -211,15 +214,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void onContent(ChannelHandlerContext context, Incoming request, HttpContent content) {
     ByteBuf bytes = content.content();
     request.bytes += bytes.readableBytes();
-    if (request.bytes <= ClientRequest.MAX_BYTES) {
+    if (request.bytes <= request.maxBytes) {
       request.body.writeBytes(ByteBufUtil.getBytes(bytes));
     } else {
-      request.denial = RequestDeniedException.tooLarge();
+      request.denial = RequestDeniedException.tooLarge(request.maxBytes);
     }
     if (content instanceof LastHttpContent) {
       enqueue(context, request);
     } else if (request.bytes > MAX_DISCARDED_BYTES) {
-      giveUp(context, request, RequestDeniedException.tooLarge());
+      giveUp(context, request, RequestDeniedException.tooLarge(request.maxBytes));
     }
   }
 

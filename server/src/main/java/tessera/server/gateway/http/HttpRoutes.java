@@ -87,6 +87,8 @@ public final class HttpRoutes {
         GET  /v1/boards/{id}/history   its edits, ?after=N&limit=M
         POST /v1/edits                 edit it
         POST /v1/diffs                 the edits that lead from one state to another
+        POST /v1/changes               all boards' changes, from a cursor
+        GET  /v1/search                a vessel on any board, ?vessel=NAME
              /v1/ws                    all that, and watching, by WebSocket
         GET  /v1/status, /v1/boards    the fleet, and its boards
         GET  /v1/cluster, /v1/placement, /v1/replicas, /v1/audit, /metrics, /healthz, /readyz
@@ -129,7 +131,9 @@ public final class HttpRoutes {
           new Route(GET, "/v1/audit", RequestKind.AUDIT, Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
           command(GET, "/v1/status", it -> new Command.Status()),
-          command(GET, "/v1/boards", it -> new Command.ListBoards()),
+          new Route(GET, "/v1/boards", RequestKind.LIST, CatalogRoutes::list),
+          new Route(POST, "/v1/changes", RequestKind.CHANGES, CatalogRoutes::changes),
+          new Route(GET, "/v1/search", RequestKind.SEARCH, CatalogRoutes::search),
           new Route(DELETE, "/v1/boards/([^/]*)", RequestKind.DELETE, CatalogRoutes::delete),
           new Route(POST, "/v1/boards/([^/]*)/undelete", CatalogRoutes::undelete),
           new Route(PATCH, "/v1/boards/([^/]*)/labels", RequestKind.LABEL, CatalogRoutes::label),
@@ -166,6 +170,9 @@ public final class HttpRoutes {
           new Route(GET, WEBSOCKET_PATH, Exchange::notAnUpgrade),
           new Route(GET, "/(?:v1)?", Exchange::frontPage));
 
+  private static final List<Route> WITH_LARGE_BODIES =
+      ROUTES.stream().filter(route -> route.kind().maxBytes() > ClientRequest.MAX_BYTES).toList();
+
   private final SecurityConfig securityConfig;
   private final ServiceBridge bridge;
   private final StaticFiles page;
@@ -177,6 +184,16 @@ public final class HttpRoutes {
     this.securityConfig = securityConfig;
     this.bridge = bridge;
     this.listings = new Listings(bridge);
+  }
+
+  static int maxBodyBytes(HttpRequest head) {
+    for (Route route : WITH_LARGE_BODIES) {
+      if (route.method().equals(head.method())
+          && route.path().matcher(new QueryStringDecoder(head.uri()).rawPath()).matches()) {
+        return route.kind().maxBytes();
+      }
+    }
+    return ClientRequest.MAX_BYTES;
   }
 
   static boolean asksReadiness(HttpRequest head) {
@@ -797,6 +814,17 @@ public final class HttpRoutes {
       return board;
     }
 
+    Map<String, List<String>> parameters() {
+      return query;
+    }
+
+    /** Submits a request that changes nothing. */
+    void ask(Request request, long timeoutMillis) {
+      changesNothing = true;
+      Consumer<Reply> show = reply -> respond(HttpResponses.of(reply));
+      charged(charge -> bridge.submit(request, timeoutMillis, charge, show));
+    }
+
     byte[] body() {
       return call.body();
     }
@@ -830,7 +858,7 @@ public final class HttpRoutes {
         }
         RequestValidator.timeoutMillis(parsed);
         parsed.atLeast = count("atLeast");
-        parsed.after = count("after");
+        parsed.after = kind == RequestKind.LIST ? ClientRequest.ABSENT : count("after");
         parsed.limit = count("limit");
         parsed.seq = count("seq");
         parsed.asOf = count("asOf");

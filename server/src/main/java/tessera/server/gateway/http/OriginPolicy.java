@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
-import tessera.server.auth.Globs;
+import tessera.api.Globs;
 import tessera.server.gateway.json.RequestDeniedException;
 
 /**

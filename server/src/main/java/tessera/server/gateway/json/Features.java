@@ -16,7 +16,10 @@ final class Features {
           new Feature("diffs", Formats.BASES),
           new Feature("ifSeq", Formats.SEQ_GUARDS),
           new Feature("labels", Formats.BOARD_MARKS),
-          new Feature("undelete", Formats.BOARD_MARKS));
+          new Feature("undelete", Formats.BOARD_MARKS),
+          new Feature("changes", Formats.BOARD_MARKS),
+          new Feature("listing", Formats.BOARD_MARKS),
+          new Feature("search", Formats.BOARD_MARKS));
 
   private Features() {}
 

@@ -49,6 +49,14 @@ public final class RequestDeniedException extends RuntimeException {
     return new RequestDeniedException(StallDetector.REFUSAL, StallDetector.REFUSAL.message());
   }
 
+  public static RequestDeniedException tooLarge(int maxBytes) {
+    return maxBytes == ClientRequest.MAX_BYTES
+        ? tooLarge()
+        : new RequestDeniedException(
+            Answer.Invalid.Reason.TOO_LARGE,
+            "this request is at most " + (maxBytes >> 20) + " MiB");
+  }
+
   public static RequestDeniedException tooLarge() {
     return new RequestDeniedException(
         Answer.Invalid.Reason.TOO_LARGE,

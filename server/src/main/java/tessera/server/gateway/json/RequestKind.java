@@ -25,6 +25,9 @@ public enum RequestKind {
   RESIZE("replicas", ""),
   DELETE("", "purge"),
   LABEL("", ""),
+  LIST("", "match label deleted after limit"),
+  CHANGES("boards part cursor start waitMs", ""),
+  SEARCH("", "vessel field match"),
   CHECK_STOP("servers", ""),
   VOUCH("servers board confirm", ""),
   ACCEPT_LOSS("servers board unsafeVersions onlyIfSure confirm", ""),
@@ -45,6 +48,8 @@ public enum RequestKind {
   SOCKET_WATCH("type ref board after era local", ""),
   SOCKET_PRESENCE("type ref board client data", ""),
   SOCKET_BOARD("type ref board", "");
+
+  public static final int MAX_LARGE_BYTES = 16 << 20;
 
   /** Every request may have this, as a field or as a parameter. */
   private static final String TIMEOUT = "timeoutMs";
@@ -118,7 +123,21 @@ public enum RequestKind {
 
   /** Returns whether its route reads the body by itself, since that is no {@link ClientRequest}. */
   public boolean hasOwnBody() {
-    return this == ARCHIVAL || this == LABEL || this == DIFF;
+    return this == ARCHIVAL || this == LABEL || this == DIFF || this == CHANGES;
+  }
+
+  /** Returns the size of the largest body that it takes. */
+  public int maxBytes() {
+    return this == DIFF || this == CHANGES ? MAX_LARGE_BYTES : ClientRequest.MAX_BYTES;
+  }
+
+  /** Checks the fields of a body that the route {@link #hasOwnBody reads by itself}. */
+  public void requireKnownFields(Collection<String> given) {
+    for (String name : given) {
+      if (!fields.contains(name) && !isClientsOwn(name)) {
+        throw RequestDeniedException.unknown("field", name, fields);
+      }
+    }
   }
 
   public void requireKnownFields(ClientRequest message) {

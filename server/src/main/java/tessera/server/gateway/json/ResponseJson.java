@@ -50,7 +50,14 @@ public final class ResponseJson {
     Answer answer = given.forClients();
     if (answer instanceof Answer.Invalid invalid) {
       return switch (invalid.reason()) {
-        case MALFORMED, EXPIRED, SETTLED, REUSED, NOT_A_REPLICA, READ_ONLY, UNKNOWN_FIELD ->
+        case MALFORMED,
+            EXPIRED,
+            SETTLED,
+            REUSED,
+            NOT_A_REPLICA,
+            READ_ONLY,
+            BAD_CURSOR,
+            UNKNOWN_FIELD ->
             HttpResponseStatus.BAD_REQUEST;
         case UNAUTHORIZED, REVOKED -> HttpResponseStatus.UNAUTHORIZED;
         case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
@@ -283,6 +290,8 @@ public final class ResponseJson {
   public static long bytes(Answer answer) {
     if (answer instanceof Answer.Found found) {
       return bytes(found.snapshot());
+    } else if (answer instanceof CatalogAnswer catalog) {
+      return catalog.bytes();
     } else if (answer instanceof Answer.Cut cut) {
       return cut.boards().stream().mapToLong(ResponseJson::bytes).sum();
     } else if (answer instanceof Answer.Edits edits) {
@@ -311,7 +320,7 @@ public final class ResponseJson {
     return pending.stream().mapToLong(held -> (long) ENVELOPE_BYTES + held.opsJson().length).sum();
   }
 
-  private static String lowerCase(Enum<?> reason) {
+  static String lowerCase(Enum<?> reason) {
     return reason.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -24,6 +24,7 @@ public final class Promises {
         new FoundedOnce(),
         new DeletedForGood(reference),
         new TrueDeletions(reference),
+        new TrueFeeds(reference),
         reference,
         new ConfirmedEditsAreDurable(),
         new CatchUpFirst(),

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import tessera.api.CatalogAnswer.Matches.Match;
 import tessera.app.App;
 import tessera.app.DiffingApp;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.app.ReusedNames;
+import tessera.app.SearchingApp;
 import tessera.app.SelfCheckingState;
 import tessera.app.SizedState;
 import tessera.app.State;
@@ -24,7 +26,7 @@ import tessera.sim.check.Violation;
  * Wraps an application so that its states record when holds begin and end. One delivery may apply
  * several held parts, and only the application sees each of them.
  */
-public final class ObservedApp implements DiffingApp {
+public final class ObservedApp implements DiffingApp, SearchingApp {
   /**
    * The state after a hold has begun or ended.
    *
@@ -71,6 +73,16 @@ public final class ObservedApp implements DiffingApp {
   @Override
   public Predicate<byte[]> touches(String item) {
     return ((DiffingApp) app).touches(item);
+  }
+
+  @Override
+  public List<Match> find(State state, Search search, int limit) {
+    return ((SearchingApp) app).find(((ObservedState) state).state, search, limit);
+  }
+
+  @Override
+  public boolean mayAddMatch(byte[] opsJson, Search search) {
+    return ((SearchingApp) app).mayAddMatch(opsJson, search);
   }
 
   /** One replica's state. */

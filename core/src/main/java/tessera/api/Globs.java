@@ -1,10 +1,25 @@
-package tessera.server.auth;
+package tessera.api;
 
 import java.util.List;
 
 /** Matches glob patterns, in which {@code *} matches anything and no other character is special. */
 public final class Globs {
+  /** In a glob, only a star matches a star. */
+  private static final String ANY_ENDING = "*";
+
   private Globs() {}
+
+  /**
+   * Returns whether a right with these globs covers the board. The rights to a {@link
+   * RecoveredName} are those to its original, whatever its own name matches. If that name has only
+   * the beginning of the original's, a glob must match every possible ending.
+   */
+  public static boolean cover(List<String> globs, String board) {
+    return RecoveredName.mayMatch(board)
+        ? RecoveredName.originalsOf(board, ANY_ENDING).stream()
+            .allMatch(it -> anyMatches(globs, it))
+        : anyMatches(globs, board);
+  }
 
   public static boolean anyMatches(List<String> globs, String text) {
     for (String glob : globs) {
@@ -16,7 +31,7 @@ public final class Globs {
   }
 
   /** Backtracks only to the latest star, so no glob takes exponential time as a regex could. */
-  private static boolean matches(String glob, String text) {
+  public static boolean matches(String glob, String text) {
     int inGlob = 0;
     int inText = 0;
     int afterStar = -1;

@@ -1,4 +1,4 @@
-package tessera.node;
+package tessera.routing;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -7,11 +7,11 @@ import java.util.function.Consumer;
 import tessera.runtime.Clock;
 
 /** Builds a long list one slice in a turn, so that edits are served in between. */
-final class Slices {
+public final class Slices {
   private Slices() {}
 
   /** There must be at least one slice. */
-  static <T> void collect(Iterator<List<T>> slices, Clock clock, Consumer<List<T>> done) {
+  public static <T> void collect(Iterator<List<T>> slices, Clock clock, Consumer<List<T>> done) {
     addTo(new ArrayList<>(), slices, clock, done);
   }
 

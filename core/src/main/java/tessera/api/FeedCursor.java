@@ -1,0 +1,109 @@
+package tessera.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tessera.base.Decoder;
+import tessera.base.Encoder;
+import tessera.base.MalformedException;
+
+/**
+ * How far a consumer of the feed has come on each board. The consumer stores it, and servers store
+ * nothing.
+ *
+ * @param lineage that of the cluster, which a restore keeps
+ * @param nextBoard where the next page begins, so that boards take turns
+ * @param places nobody may change the map
+ */
+public record FeedCursor(
+    int lineage,
+    String glob,
+    BoardSelection.Part part,
+    String nextBoard,
+    SortedMap<String, FeedCursor.Place> places) {
+  /** With more boards than this, consumers must share them by parts. */
+  public static final int MAX_BOARDS = 250_000;
+
+  /** What the consumer has been given of a board. */
+  public enum Stage {
+    /** Nothing yet. The board existed when the feed began, and starts at its oldest state. */
+    AWAITS_OLDEST,
+    /** Likewise, but it starts at the present. */
+    AWAITS_PRESENT,
+    /** Its state at the place's {@code seq}. */
+    PRESENT,
+    /** That, and that the board is deleted. */
+    DELETED
+  }
+
+  /**
+   * One board's place. A {@code seq} alone could mean another edit after a loss or a restore, or on
+   * a new board of that name.
+   */
+  public record Place(Stage stage, EraId era, long seq) {
+    public static Place awaiting(boolean isPresentWanted) {
+      return new Place(
+          isPresentWanted ? Stage.AWAITS_PRESENT : Stage.AWAITS_OLDEST, EraId.FIRST, 0);
+    }
+
+    public boolean hasBegun() {
+      return stage == Stage.PRESENT || stage == Stage.DELETED;
+    }
+
+    public boolean isDeleted() {
+      return stage == Stage.DELETED;
+    }
+  }
+
+  /** Reads a cursor, which a client may have made up, or throws a {@link MalformedException}. */
+  public static FeedCursor read(Decoder in) {
+    var cursor =
+        new FeedCursor(
+            (int) in.fixed64(),
+            in.string(),
+            BoardSelection.Part.read(in),
+            in.string(),
+            new TreeMap<>());
+    List<String> names = readBounded(in, Decoder::string);
+    List<EraId> eras = readBounded(in, EraId::read);
+    List<Stage> stages = readBounded(in, from -> from.choice(Stage.values()));
+    List<Integer> eraIndexes = readBounded(in, Decoder::int31);
+    if (stages.size() != names.size() || eraIndexes.size() != names.size()) {
+      throw new MalformedException("columns of different lengths");
+    }
+    for (int i = 0; i < names.size(); i++) {
+      long seq = in.number();
+      if (seq < 0 || eraIndexes.get(i) >= eras.size()) {
+        throw new MalformedException("not a place");
+      }
+      cursor.places.put(names.get(i), new Place(stages.get(i), eras.get(eraIndexes.get(i)), seq));
+    }
+    return cursor;
+  }
+
+  private static <T> List<T> readBounded(Decoder in, Function<Decoder, T> reader) {
+    int count = in.int31();
+    if (count > MAX_BOARDS) {
+      throw new MalformedException("too many boards");
+    }
+    return IntStream.range(0, count).mapToObj(unused -> reader.apply(in)).toList();
+  }
+
+  /** Writes the places column by column, since that compresses best. */
+  public void write(Encoder out) {
+    part.write(out.fixed64(lineage).string(glob));
+    var eras = new LinkedHashMap<EraId, Integer>();
+    places.values().forEach(place -> eras.putIfAbsent(place.era(), eras.size()));
+    out.string(nextBoard)
+        .list(places.keySet(), (name, to) -> to.string(name))
+        .list(eras.keySet(), EraId::write)
+        .list(places.values(), (place, to) -> to.choice(place.stage()))
+        .list(places.values(), (place, to) -> to.number(requireNonNull(eras.get(place.era()))));
+    places.values().forEach(place -> out.number(place.seq()));
+  }
+}

@@ -1,0 +1,67 @@
+package tessera.board;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.CatalogAnswer;
+import tessera.api.MultiBoardStep;
+import tessera.app.App;
+import tessera.app.SearchingApp;
+import tessera.board.machine.BoardMessage;
+
+/** Searches one replica, which must be able to answer. A deleted board has no match. */
+public record BoardSearch(Board board, SearchingApp.Search search) {
+  /**
+   * Whether a default read could show a match. Another member may have delivered, and so confirmed,
+   * a message that this one has only logged.
+   */
+  public boolean mayHaveMatch() {
+    return app() instanceof SearchingApp app
+        && (!matches(1).isEmpty()
+            || board.pending().stream().anyMatch(held -> app.mayAddMatch(held.opsJson(), search))
+            || board
+                .group()
+                .hasUndelivered(it -> it == null || mayAddMatch(app, BoardMessage.read(it))));
+  }
+
+  private boolean mayAddMatch(SearchingApp app, BoardMessage logged) {
+    BoardMessage message = logged.withoutCarriedSteps();
+    if (message instanceof BoardMessage.Edit edit) {
+      return app.mayAddMatch(edit.opsJson(), search);
+    } else if (message instanceof BoardMessage.Decide decide) {
+      return app.mayAddMatch(decide.own().opsJson(), search);
+    } else if (message instanceof BoardMessage.Asked asked) {
+      return asked.step() instanceof MultiBoardStep.Ask ask
+          && app.mayAddMatch(ask.opsJson(), search);
+    }
+    return message instanceof BoardMessage.SetMarks;
+  }
+
+  /** Answers a {@link tessera.api.CatalogRequest.Find}, with one match more than a client gets. */
+  void serve(Consumer<Answer> answer) {
+    board.whenCurrent(
+        answer,
+        current -> {
+          List<CatalogAnswer.Matches.Match> found =
+              matches(CatalogAnswer.Matches.MAX + 1).stream()
+                  .sorted(Comparator.comparing(SearchingApp.Match::item))
+                  .map(
+                      it ->
+                          new CatalogAnswer.Matches.Match(
+                              board.name(), board.seq(), it.item(), it.json()))
+                  .toList();
+          current.accept(new CatalogAnswer.Matches(found, true, false, List.of()));
+        });
+  }
+
+  private List<SearchingApp.Match> matches(int limit) {
+    return app() instanceof SearchingApp app && !board.isDeleted()
+        ? app.find(board.state(), search, limit)
+        : List.of();
+  }
+
+  private App app() {
+    return board.machine().content().app();
+  }
+}

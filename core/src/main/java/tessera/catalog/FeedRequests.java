@@ -1,0 +1,220 @@
+package tessera.catalog;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.BoardSelection;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
+import tessera.api.FeedCursor;
+import tessera.api.ServerHeap;
+import tessera.base.ClusterId;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.BoardResolver;
+import tessera.routing.RoutingRefusals;
+import tessera.routing.TimeoutQueue;
+import tessera.runtime.Clock;
+
+/**
+ * Serves the consumers of the feed that have come to this lane. A request first tries the keeper's
+ * last survey. Only a survey that began after the request can justify an empty page.
+ */
+final class FeedRequests {
+  private static final int MAX_OPEN = 256;
+
+  /** A page that is being filled may take a few times its size, so only some are at a time. */
+  private static final long HEAP_PER_PASS = 16L * FeedPass.PAGE_BYTES;
+
+  private static final int MAX_PASSES = 8;
+  private static final long HEAP_PER_PLACE = 2_048;
+
+  /** A request that waits looks again after this long, or with the next survey after that. */
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A request that waits begins no look with less time than this left. */
+  private static final long LAST_LOOK_NANOS = MILLISECONDS.toNanos(700);
+
+  private final DirectoryMirror mirror;
+  private final BoardResolver resolver;
+  private final FleetCalls keeper;
+  private final TimeoutQueue deadlines;
+  private final Clock clock;
+  private final long maxPasses;
+  private final long maxPlaces;
+  private final Map<Call, CatalogAnswer.Heads> awaitingPass = new LinkedHashMap<>();
+  private int open;
+  private int passes;
+  private long places;
+
+  FeedRequests(
+      DirectoryMirror mirror,
+      BoardResolver resolver,
+      FleetCalls keeper,
+      ServerHeap heap,
+      TimeoutQueue deadlines,
+      Clock clock) {
+    this.mirror = mirror;
+    this.resolver = resolver;
+    this.keeper = keeper;
+    this.deadlines = deadlines;
+    this.clock = clock;
+    long laneBytes = heap.bytes() / heap.lanes();
+    this.maxPasses = Math.max(2, Math.min(MAX_PASSES, laneBytes / HEAP_PER_PASS));
+    this.maxPlaces = laneBytes / HEAP_PER_PLACE;
+  }
+
+  /** Answers exactly once, by the deadline. */
+  void submit(CatalogRequest.Changes request, long deadlineNanos, Consumer<Answer> answer) {
+    FeedCursor given = request.cursor();
+    String misfit = given == null ? null : misfitOf(given, request.selection());
+    if (misfit != null) {
+      answer.accept(
+          new Answer.Invalid(Answer.Invalid.Reason.BAD_CURSOR, "that cursor is " + misfit));
+    } else if (open >= MAX_OPEN || places > maxPlaces) {
+      answer.accept(RoutingRefusals.overloaded("this server has too many feeds; try another"));
+    } else {
+      new Call(request, deadlineNanos, answer).look(false);
+    }
+  }
+
+  private @Nullable String misfitOf(FeedCursor cursor, BoardSelection selection) {
+    if (cursor.lineage() != lineage()) {
+      return "from another cluster";
+    } else if (!cursor.glob().equals(selection.glob())) {
+      return "for other \"boards\"";
+    }
+    return selection.part().isWithin(cursor.part())
+        ? null
+        : "for the part [%d, %d], which does not include this one"
+            .formatted(cursor.part().index(), cursor.part().count());
+  }
+
+  private int lineage() {
+    return ClusterId.lineageOf(mirror.directory().cluster());
+  }
+
+  private void startPasses() {
+    while (passes < maxPasses && !awaitingPass.isEmpty()) {
+      Call call = awaitingPass.keySet().iterator().next();
+      call.pass(requireNonNull(awaitingPass.remove(call)));
+    }
+  }
+
+  private final class Call {
+    private final CatalogRequest.Changes request;
+    private final BoardSelection selection;
+    private final long deadlineNanos;
+    private final long waitEndNanos;
+    private final Consumer<Answer> answer;
+    private final int weight;
+    private TimeoutQueue.@Nullable Deadline queueTimeout;
+    private @Nullable FeedCursor cursor;
+
+    /** The latest empty page that a fresh survey has justified. */
+    private CatalogAnswer.@Nullable Page lastEmpty;
+
+    Call(CatalogRequest.Changes request, long deadlineNanos, Consumer<Answer> answer) {
+      this.request = request;
+      this.selection = request.selection();
+      this.deadlineNanos = deadlineNanos;
+      this.waitEndNanos = clock.nanos() + MILLISECONDS.toNanos(request.waitMillis());
+      this.answer = answer;
+      FeedCursor given = request.cursor();
+      this.weight = given == null ? 0 : given.places().size();
+      if (given != null) {
+        var own = new TreeMap<>(given.places());
+        if (!given.part().equals(selection.part())) {
+          own.keySet().removeIf(board -> !selection.names(board));
+        }
+        this.cursor = cursorOf(given.nextBoard(), own);
+      }
+      open++;
+      places += weight;
+    }
+
+    private FeedCursor cursorOf(String nextBoard, SortedMap<String, FeedCursor.Place> own) {
+      return new FeedCursor(lineage(), selection.glob(), selection.part(), nextBoard, own);
+    }
+
+    /** A first cursor notes which boards exist already, so it needs a fresh survey. */
+    void look(boolean isFresh) {
+      var question = new CatalogRequest.ListHeads(selection, isFresh || cursor == null);
+      keeper.submit(question, deadlineNanos, this::onHeads);
+    }
+
+    private void onHeads(Answer given) {
+      if (!(given instanceof CatalogAnswer.Heads heads)) {
+        giveUp(given);
+      } else if (heads.entries().size() > FeedCursor.MAX_BOARDS / 2) {
+        finish(
+            new Answer.Invalid(
+                Answer.Invalid.Reason.TOO_LARGE,
+                "that is too many boards for one cursor; share them with \"part\""));
+      } else {
+        awaitingPass.put(this, heads);
+        queueTimeout = deadlines.at(deadlineNanos, this::onNoTurn);
+        startPasses();
+      }
+    }
+
+    private void onNoTurn() {
+      awaitingPass.remove(this);
+      giveUp(RoutingRefusals.overloaded("this server is reading too many feeds; try another"));
+    }
+
+    void pass(CatalogAnswer.Heads heads) {
+      requireNonNull(queueTimeout).cancel();
+      if (cursor == null) {
+        var first = new TreeMap<String, FeedCursor.Place>();
+        FeedCursor.Place awaiting = FeedCursor.Place.awaiting(request.startsNow());
+        heads.entries().forEach(entry -> first.put(entry.board(), awaiting));
+        cursor = cursorOf("", first);
+      }
+      passes++;
+      Consumer<CatalogAnswer.Page> done =
+          page -> {
+            passes--;
+            onPage(page, heads);
+            if (!awaitingPass.isEmpty()) {
+              deadlines.after(0, FeedRequests.this::startPasses);
+            }
+          };
+      new FeedPass(resolver, clock, cursor, heads, deadlineNanos, done).begin(selection);
+    }
+
+    private void onPage(CatalogAnswer.Page page, CatalogAnswer.Heads heads) {
+      cursor = page.cursor();
+      long leftNanos = deadlineNanos - clock.nanos();
+      // A keeper that is cut off from the directory may never have heard of a new board.
+      boolean isJustified =
+          heads.isFresh() && (heads.hasAllNames() || !page.unavailable().isEmpty());
+      lastEmpty = isJustified ? page : lastEmpty;
+      if (!page.events().isEmpty() || (isJustified && clock.nanos() >= waitEndNanos)) {
+        finish(page);
+      } else if (!heads.isFresh()) {
+        look(true);
+      } else if (leftNanos > LAST_LOOK_NANOS) {
+        deadlines.after(POLL_NANOS, () -> look(true));
+      } else {
+        giveUp(RoutingRefusals.noMajority("the directory cannot say whether there are new boards"));
+      }
+    }
+
+    private void giveUp(Answer failure) {
+      finish(lastEmpty != null ? lastEmpty : failure);
+    }
+
+    private void finish(Answer last) {
+      open--;
+      places -= weight;
+      answer.accept(last);
+    }
+  }
+}

@@ -1,0 +1,321 @@
+package tessera.catalog;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.BoardSelection;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
+import tessera.api.CatalogRequest.SurveyHeads.Scan;
+import tessera.api.Report;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryMirror;
+import tessera.discovery.AddressDistributor;
+import tessera.discovery.BoardResolver;
+import tessera.discovery.DirectoryClient;
+import tessera.routing.RoutingRefusals;
+import tessera.routing.Slices;
+import tessera.routing.TimeoutQueue;
+import tessera.runtime.Clock;
+
+/**
+ * Surveys the boards' heads on a keeper of the whole directory, for all who ask it. One survey runs
+ * at a time, and only while somebody waits, so their cost does not grow with the number of callers.
+ */
+final class HeadKeeper {
+  /**
+   * A large fleet is surveyed at most twice a second. A small one is cheap, and is asked sooner.
+   */
+  private static final long MAX_GAP_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long MIN_GAP_NANOS = MILLISECONDS.toNanos(25);
+  private static final long GAP_NANOS_PER_BOARD = MAX_GAP_NANOS / 10_000;
+  private static final long GAP_NANOS_PER_SERVER = MAX_GAP_NANOS / 100;
+
+  /** With a head that is carried over, a listing is then at most five seconds old. */
+  private static final int GAPS_PER_LISTING = 7;
+
+  private static final long CARRY_OVER_NANOS = MILLISECONDS.toNanos(1_200);
+
+  /** Without this limit, one paused server would stall every consumer. */
+  private static final long SURVEY_MILLIS = 500;
+
+  private static final long SEARCH_MILLIS = 1_500;
+
+  /** The searches of one survey have each server look through about this much of its heap. */
+  private static final long SEARCHED_BYTES = 256 << 20;
+
+  private static final long USUAL_BOARD_BYTES = 32 << 10;
+  private static final int MAX_SEARCHES = 256;
+  private static final int MAX_WAITING = 4_096;
+  private static final int MAX_EXTRA_SURVEYS = 8;
+  private static final long FORGET_NANOS = MINUTES.toNanos(10);
+
+  private final class Waiter {
+    final CatalogRequest.ToKeeper request;
+    final Consumer<Answer> answer;
+    final TimeoutQueue.Deadline timeout;
+    final long sinceSurvey = surveys;
+    int extraSurveys;
+
+    Waiter(CatalogRequest.ToKeeper request, long deadlineNanos, Consumer<Answer> answer) {
+      this.request = request;
+      this.answer = answer;
+      this.timeout =
+          deadlines.at(
+              deadlineNanos,
+              () -> finish(RoutingRefusals.overloaded("the boards could not be surveyed in time")));
+    }
+
+    @Nullable Scan scan() {
+      return request instanceof CatalogRequest.ListCandidates wanted
+          ? new Scan(wanted.selection().glob(), wanted.search())
+          : null;
+    }
+
+    void finish(Answer last) {
+      if (waiting.remove(this)) {
+        timeout.cancel();
+        searches -= scan() == null ? 0 : 1;
+        answer.accept(last);
+      }
+    }
+  }
+
+  private final HeadReporter reporter;
+  private final DirectoryMirror mirror;
+  private final DirectoryClient directory;
+  private final AddressDistributor addresses;
+  private final TimeoutQueue deadlines;
+  private final Clock clock;
+  private final Clock.Timer surveyTimer;
+  private final Clock.Timer forgetTimer;
+  private final Set<Waiter> waiting = new LinkedHashSet<>();
+  private final LabelCache labels = new LabelCache();
+
+  private @Nullable HeadTable table;
+
+  /** The groups whose labels the table needs, or null if no listing has asked. */
+  private @Nullable List<Integer> unlabelled;
+
+  private boolean isSurveying;
+  private int searches;
+
+  /** Counts the surveys that have begun. */
+  private long surveys;
+
+  HeadKeeper(
+      HeadReporter reporter,
+      DirectoryMirror mirror,
+      DirectoryClient directory,
+      AddressDistributor addresses,
+      TimeoutQueue deadlines,
+      Clock clock) {
+    this.reporter = reporter;
+    this.mirror = mirror;
+    this.directory = directory;
+    this.addresses = addresses;
+    this.deadlines = deadlines;
+    this.clock = clock;
+    this.surveyTimer = clock.timer(this::survey);
+    this.forgetTimer =
+        clock.timer(
+            () -> {
+              table = null;
+              labels.clear();
+            });
+  }
+
+  /** Answers exactly once, by the deadline. */
+  void submit(CatalogRequest.ToKeeper request, long deadlineNanos, Consumer<Answer> answer) {
+    boolean isSearch = request instanceof CatalogRequest.ListCandidates;
+    Answer ready = mirror.isWhole() ? fromLastSurvey(request) : noLongerKeeper();
+    if (ready != null) {
+      answer.accept(ready);
+    } else if (waiting.size() >= MAX_WAITING || (isSearch && searches >= MAX_SEARCHES)) {
+      answer.accept(RoutingRefusals.overloaded("too many wait for a survey of the boards"));
+    } else {
+      searches += isSearch ? 1 : 0;
+      waiting.add(new Waiter(request, deadlineNanos, answer));
+      surveyWhenDue();
+    }
+  }
+
+  private static Answer noLongerKeeper() {
+    return RoutingRefusals.catchingUp("the server that was asked lacks the whole directory");
+  }
+
+  private @Nullable Answer fromLastSurvey(CatalogRequest.ToKeeper request) {
+    HeadTable last = table;
+    if (last == null) {
+      return null;
+    }
+    long ageNanos = clock.nanos() - last.begunNanos();
+    if (request instanceof CatalogRequest.ListHeads wanted) {
+      return wanted.isFresh() || ageNanos > gapNanos()
+          ? null
+          : last.heads(wanted.selection(), false);
+    } else if (request instanceof CatalogRequest.ListBoards wanted
+        && ageNanos < GAPS_PER_LISTING * gapNanos()
+        && unlabelledIn(last).isEmpty()) {
+      if (2 * ageNanos > GAPS_PER_LISTING * gapNanos()) {
+        surveyWhenDue(); // The next page then need not wait.
+      }
+      return last.page(wanted, labels);
+    }
+    return null;
+  }
+
+  private List<Integer> unlabelledIn(HeadTable last) {
+    if (unlabelled == null) {
+      unlabelled = labels.missingFrom(last);
+    }
+    return unlabelled;
+  }
+
+  private long gapNanos() {
+    long nanos =
+        Math.max(
+            GAP_NANOS_PER_BOARD * mirror.directory().boards().size(),
+            GAP_NANOS_PER_SERVER * mirror.directory().positions().size());
+    return Math.max(MIN_GAP_NANOS, Math.min(MAX_GAP_NANOS, nanos));
+  }
+
+  private void surveyWhenDue() {
+    if (!isSurveying) {
+      surveyTimer.setWithin(
+          table == null ? 0 : Math.max(0, table.begunNanos() + gapNanos() - clock.nanos()));
+    }
+  }
+
+  private void survey() {
+    isSurveying = true;
+    surveys++;
+    new Survey().begin();
+  }
+
+  /** One survey, beside which the mirror catches up, so that no new board is overlooked. */
+  private final class Survey {
+    private final long begunNanos = clock.nanos();
+    private final List<Report.Site> servers = addresses.sitesThatMayRun();
+    private final List<Scan> scans =
+        waiting.stream()
+            .map(Waiter::scan)
+            .filter(Objects::nonNull)
+            .distinct()
+            .limit(maxScans())
+            .toList();
+    private final @Nullable HeadTable recent =
+        table != null && begunNanos - table.begunNanos() < CARRY_OVER_NANOS ? table : null;
+    private @Nullable List<CatalogAnswer.Surveyed.Word> words;
+    private @Nullable Boolean hasCaughtUp;
+
+    private long maxScans() {
+      long bytes =
+          table == null || searches == 0
+              ? USUAL_BOARD_BYTES * mirror.directory().boards().size()
+              : table.rows().stream().mapToLong(row -> row.head().bytes()).sum();
+      return Math.max(1, SEARCHED_BYTES * servers.size() / Math.max(1, bytes));
+    }
+
+    void begin() {
+      long timeoutMillis = scans.isEmpty() ? SURVEY_MILLIS : SEARCH_MILLIS;
+      List<Integer> labelled = requireNonNullElse(unlabelled, List.of());
+      reporter.gather(
+          new CatalogRequest.SurveyHeads(servers, timeoutMillis, labelled, scans),
+          found -> {
+            words = found.words();
+            joinIfDone();
+          });
+      directory.catchUp(
+          begunNanos + MILLISECONDS.toNanos(SURVEY_MILLIS),
+          () -> onMirror(true),
+          refused -> onMirror(false));
+    }
+
+    private void onMirror(boolean isCurrent) {
+      hasCaughtUp = isCurrent;
+      joinIfDone();
+    }
+
+    private void joinIfDone() {
+      if (words != null && hasCaughtUp != null) {
+        Directory whole = mirror.directory();
+        boolean hasAllNames = hasCaughtUp && whole.whyIncomplete().isEmpty();
+        Slices.collect(
+            new HeadRows(whole, words, recent, labels),
+            clock,
+            rows -> onRows(whole, rows, hasAllNames));
+      }
+    }
+
+    private void onRows(Directory whole, List<HeadTable.Row> rows, boolean hasAllNames) {
+      isSurveying = false;
+      if (!whole.isWhole() || whole.isRestoring()) {
+        Answer refusal = whole.isWhole() ? BoardResolver.restoring() : noLongerKeeper();
+        List.copyOf(waiting).forEach(waiter -> waiter.finish(refusal));
+        return;
+      }
+      List<BoardEntry> writtenOff = whole.writtenOffBoards();
+      if (!writtenOff.isEmpty()) {
+        writtenOff.stream().map(HeadRows::silent).forEach(rows::add);
+        rows.sort(Comparator.comparing(HeadTable.Row::board));
+      }
+      var made = new HeadTable(begunNanos, rows, hasAllNames);
+      table = made;
+      unlabelled = null;
+      forgetTimer.setAfter(FORGET_NANOS);
+      serveWaiters(made);
+    }
+
+    private void serveWaiters(HeadTable made) {
+      // With no survey before it, this one cannot tell a passing token from a failure.
+      boolean isDoubtful = recent == null && made.lacksHeads();
+      boolean isUrgent = false;
+      for (Waiter waiter : List.copyOf(waiting)) {
+        Scan scan = waiter.scan();
+        boolean lacksLabels =
+            waiter.request instanceof CatalogRequest.ListBoards && !unlabelledIn(made).isEmpty();
+        if (waiter.sinceSurvey == surveys
+            && !(waiter.request instanceof CatalogRequest.ListBoards)) {
+          continue; // It came after this survey had begun.
+        }
+        if (scan != null && !scans.contains(scan)) {
+          isUrgent = true;
+        } else if ((isDoubtful && waiter.extraSurveys == 0)
+            || (lacksLabels && waiter.extraSurveys < MAX_EXTRA_SURVEYS)) {
+          waiter.extraSurveys++;
+          isUrgent = true;
+        } else {
+          waiter.finish(answerTo(waiter, made));
+        }
+      }
+      if (isUrgent) {
+        surveyTimer.setWithin(0);
+      } else if (!waiting.isEmpty()) {
+        surveyWhenDue();
+      }
+    }
+
+    private Answer answerTo(Waiter waiter, HeadTable made) {
+      BoardSelection selection = waiter.request.selection();
+      if (waiter.request instanceof CatalogRequest.ListBoards wanted) {
+        return made.page(wanted, labels);
+      }
+      Scan scan = waiter.scan();
+      return scan == null
+          ? made.heads(selection, true)
+          : made.candidates(selection, scans.indexOf(scan));
+    }
+  }
+}

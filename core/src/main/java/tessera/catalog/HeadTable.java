@@ -1,0 +1,120 @@
+package tessera.catalog;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BoardHead;
+import tessera.api.BoardSelection;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
+
+/**
+ * The outcome of one survey: a row for each board, in the order of their names.
+ *
+ * @param hasAllNames whether the mirror had caught up with the directory since the survey began
+ */
+record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames) {
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /**
+   * A search confirms its candidates one by one, and some of them may turn out to have no match.
+   */
+  private static final int MAX_CANDIDATES = 2 * CatalogAnswer.Matches.MAX;
+
+  /**
+   * One board.
+   *
+   * @param word what a replica has said, unless the head is unknown
+   * @param isCarriedOver whether that was in the survey before
+   */
+  record Row(
+      String board,
+      String app,
+      BoardHead head,
+      CatalogAnswer.Surveyed.@Nullable Word word,
+      boolean isCarriedOver) {
+    private CatalogAnswer.Heads.Entry toEntry(Map<String, String> labels) {
+      return new CatalogAnswer.Heads.Entry(board, app, head, labels);
+    }
+
+    private CatalogAnswer.Heads.Entry toUnknown() {
+      return new CatalogAnswer.Heads.Entry(board, app, BoardHead.unknown(false), Map.of());
+    }
+  }
+
+  @Nullable Row rowOf(String board) {
+    int index = indexFrom(board);
+    return index < rows.size() && rows.get(index).board.equals(board) ? rows.get(index) : null;
+  }
+
+  private int indexFrom(String name) {
+    var key = new Row(name, "", BoardHead.unknown(false), null, false);
+    int index = Collections.binarySearch(rows, key, Comparator.comparing(Row::board));
+    return index >= 0 ? index : -index - 1;
+  }
+
+  private Iterable<Row> select(BoardSelection selection, String after) {
+    String prefix = selection.prefix();
+    int from = indexFrom(after.compareTo(prefix) >= 0 ? after + Character.MIN_VALUE : prefix);
+    int to = Math.max(from, indexFrom(prefix + Character.MAX_VALUE));
+    return () ->
+        rows.subList(from, to).stream().filter(row -> selection.includes(row.board)).iterator();
+  }
+
+  boolean lacksHeads() {
+    return rows.stream().anyMatch(row -> !row.head.isKnown());
+  }
+
+  CatalogAnswer.Heads heads(BoardSelection selection, boolean isFresh) {
+    var entries = new ArrayList<CatalogAnswer.Heads.Entry>();
+    select(selection, "").forEach(row -> entries.add(row.toEntry(Map.of())));
+    return new CatalogAnswer.Heads(entries, "", isFresh, hasAllNames);
+  }
+
+  /** A board whose head or labels are unknown is listed as such, whatever its labels may be. */
+  CatalogAnswer.Heads page(CatalogRequest.ListBoards request, LabelCache cache) {
+    var entries = new ArrayList<CatalogAnswer.Heads.Entry>();
+    long bytes = 0;
+    for (Row row : select(request.selection(), request.after())) {
+      Map<String, String> labels = row.word == null ? null : cache.labelsOf(row.word);
+      if ((row.head.isDeleted() && !request.includesDeleted())
+          || (labels != null && !hasAll(labels, request.labels()))) {
+        continue;
+      } else if (entries.size() == request.limit() || bytes > MAX_PAGE_BYTES) {
+        return new CatalogAnswer.Heads(
+            entries, entries.get(entries.size() - 1).board(), false, hasAllNames);
+      }
+      CatalogAnswer.Heads.Entry entry = labels == null ? row.toUnknown() : row.toEntry(labels);
+      entries.add(entry);
+      bytes += entry.bytes();
+    }
+    return new CatalogAnswer.Heads(entries, "", false, hasAllNames);
+  }
+
+  private static boolean hasAll(Map<String, String> labels, List<String> wanted) {
+    return wanted.stream()
+        .allMatch(
+            text ->
+                labels.entrySet().stream()
+                    .anyMatch(it -> text.equals(it.getKey() + ':' + it.getValue())));
+  }
+
+  CatalogAnswer.Heads candidates(BoardSelection selection, int scan) {
+    var entries = new ArrayList<CatalogAnswer.Heads.Entry>();
+    int hits = 0;
+    for (Row row : select(selection, "")) {
+      if (row.word != null && !row.isCarriedOver && row.word.hits().contains(scan)) {
+        entries.add(row.toEntry(Map.of()));
+        if (++hits == MAX_CANDIDATES) {
+          return new CatalogAnswer.Heads(entries, row.board, true, hasAllNames);
+        }
+      } else if (!row.head.isOfSequencer() && !row.head.isDeleted()) {
+        entries.add(row.toUnknown());
+      }
+    }
+    return new CatalogAnswer.Heads(entries, "", true, hasAllNames);
+  }
+}

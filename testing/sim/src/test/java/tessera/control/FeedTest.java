@@ -1,0 +1,227 @@
+package tessera.control;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Answer;
+import tessera.api.BoardSelection;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
+import tessera.api.Command;
+import tessera.api.FeedCursor;
+import tessera.api.FeedEvent;
+import tessera.api.Request;
+import tessera.sim.fleet.Ops;
+import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedConsumer;
+import tessera.sim.fleet.Submission;
+
+/** The feed of changes, through a server that has neither the boards nor the whole directory. */
+class FeedTest extends FleetScenario {
+  private final SimulatedConsumer consumer = new SimulatedConsumer(BoardSelection.ALL);
+
+  @Test
+  void aConsumerThatWasAwayGetsBothHalvesOfAMoveOffABoardThatIsDeletedSince() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", D, E, F);
+    var south = fleet.createBoard("south", A, B, C);
+    assertThat(drain()).containsExactlyInAnyOrder("north CREATED 0", "south CREATED 0");
+
+    fleet.runUntil(fleet.planner("ines").submit(north.part(), south.part())::isConfirmed);
+    ask(new CatalogRequest.SetDeleted("north", true, false), A);
+
+    assertThat(drain())
+        .containsSubsequence("north 1", "north DELETED")
+        .contains("south 1")
+        .hasSize(3);
+    ask(new CatalogRequest.SetDeleted("north", false, false), A);
+    assertThat(drain()).containsExactly("north UNDELETED");
+    order(new Command.Delete("north"), A);
+    assertThat(drain()).containsExactly("north PURGED");
+    assertThat(drain()).isEmpty();
+  }
+
+  @Test
+  void aFeedThatStartsNowSkipsThePastOfOldBoardsAndNotOfNewOnes() {
+    begin(1, 7, 1);
+    confirm(fleet.createBoard("north", D, E, F), D);
+    consumer.startingNow();
+    assertThat(drain()).containsExactly("north START 1");
+
+    confirm(fleet.createBoard("south", D, E, F), D);
+
+    assertThat(drain()).containsExactly("south CREATED 0", "south 1");
+  }
+
+  @Test
+  void aRequestWaitsForTheNextEdit() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", D, E, F);
+    drain();
+    Submission waiting =
+        fleet
+            .planner("c")
+            .withTimeout(Duration.ofSeconds(35))
+            .send(consumer.nextRequest(30_000), G);
+    fleet.runFor(Duration.ofSeconds(20));
+    assertThat(waiting.isAnswered()).isFalse();
+
+    confirm(north, D);
+    fleet.runFor(Duration.ofMillis(500));
+
+    assertThat(((CatalogAnswer.Page) waiting.lastAnswer()).events()).hasSize(1);
+  }
+
+  @Test
+  void aSilentBoardIsUnavailableAndHoldsUpNoOther() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", D, E, F);
+    var south = fleet.createBoard("south", A, B, C);
+    drain();
+    confirm(north, D);
+    fleet.pause(D, E, F);
+    fleet.runFor(Duration.ofSeconds(2));
+    confirm(south, A);
+
+    var page = (CatalogAnswer.Page) ask(consumer.nextRequest(0), G);
+
+    assertThat(page.unavailable()).containsExactly("north");
+    assertThat(page.events()).map(FeedTest::textOf).containsExactly("south 1");
+    consumer.store(page);
+    fleet.resume(D, E, F);
+    assertThat(drain()).containsExactly("north 1");
+  }
+
+  @Test
+  void aWrittenOffBoardIsUnavailableAndNotPurged() {
+    begin(1, 7, 1);
+    fleet.createBoard("north", D, E, F);
+    drain();
+    fleet.crash(D, E, F);
+    fleet.runFor(Duration.ofSeconds(10));
+    order(new Command.AcceptLoss(List.of(D, E, F), "north", true), A);
+
+    var page = (CatalogAnswer.Page) ask(consumer.nextRequest(0), G);
+
+    assertThat(page.events()).isEmpty();
+    assertThat(page.unavailable()).containsExactly("north");
+  }
+
+  @Test
+  void anEditThatALossHasTakenIsTakenBackByASnapshot() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", D, E, F);
+    confirm(north, D);
+    fleet.runFor(Duration.ofSeconds(3));
+    fleet.isolate(F);
+    fleet.runUntil(fleet.planner("ines").via(D).submit(north, Ops.addBerth("lost"))::isConfirmed);
+    drain();
+    fleet.heal();
+    fleet.crash(D, E);
+    fleet.runFor(Duration.ofSeconds(10));
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    confirm(north, F);
+
+    assertThat(drain()).containsExactly("north JUMP " + (north.seq() - 1), "north " + north.seq());
+    assertThat(consumer.hashOf("north")).isEqualTo(north.on(F).stateHash());
+  }
+
+  @Test
+  void aConsumerThatOutstaysTheHistoryIsToldThatEditsAreMissing() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", D, E, F);
+    ask(new Request.Retention("north", 1), A);
+    drain();
+    for (int day = 0; day < 4; day++) {
+      confirm(north, D);
+      for (int hour = 0; hour < 24; hour++) {
+        fleet.lapse(HOURS.toNanos(1));
+        long offsetMillis = HOURS.toMillis(24L * day + hour + 1);
+        fleet.servers().forEach(server -> server.setClock(offsetMillis));
+        fleet.runFor(Duration.ofSeconds(3));
+      }
+    }
+
+    assertThat(drain()).first().asString().startsWith("north GONE ");
+    assertThat(consumer.hashOf("north")).isEqualTo(north.on(D).stateHash());
+  }
+
+  @Test
+  void pagesAreBoundedAndBoardsTakeTurns() {
+    begin(1, 7, 1);
+    List<SimulatedBoard> boards = makeBoards(3);
+    drain();
+    String[] large =
+        IntStream.range(0, 30).mapToObj(unused -> Ops.annotate("c", 4_000)).toArray(String[]::new);
+    for (SimulatedBoard board : boards) {
+      fleet.runUntil(fleet.planner("ines").submit(board, Ops.book("c", "B1", 0, 1))::isConfirmed);
+      for (int i = 0; i < 30; i++) {
+        fleet.runUntil(fleet.planner("ines").submit(board, large)::isConfirmed);
+      }
+    }
+
+    var page = (CatalogAnswer.Page) ask(consumer.nextRequest(0), G);
+
+    assertThat(page.bytes()).isBetween(3L << 20, 5L << 20);
+    assertThat(page.events().stream().map(FeedEvent::board).distinct()).hasSize(3);
+    assertThat(page.behind()).isEqualTo(93 - page.events().size());
+    consumer.store(page);
+    assertThat(drain()).hasSize((int) page.behind());
+  }
+
+  @Test
+  void aCursorServesItsOwnPartsAndGrantsNoRight() {
+    begin(1, 7, 1);
+    List<SimulatedBoard> boards = makeBoards(6);
+    drain();
+    boards.forEach(board -> confirm(board, A));
+    var even = consumer.splitOff(new BoardSelection.Part(0, 2));
+    var odd = consumer.splitOff(new BoardSelection.Part(1, 2));
+
+    assertThat(even.drain(fleet, G).size() + odd.drain(fleet, G).size()).isEqualTo(6);
+
+    FeedCursor cursor = even.nextRequest(0).cursor();
+    for (var other :
+        List.of(
+            odd.nextRequest(0).selection(),
+            BoardSelection.ALL,
+            new BoardSelection("x*", new BoardSelection.Part(0, 2), List.of("*")))) {
+      var request = new CatalogRequest.Changes(other, cursor, false, 0);
+      assertTurnedDown(request, G, Answer.Invalid.Reason.BAD_CURSOR, "cursor");
+    }
+    var noRights = new BoardSelection("*", BoardSelection.Part.WHOLE, List.of());
+    var page =
+        (CatalogAnswer.Page)
+            ask(
+                new CatalogRequest.Changes(noRights, consumer.nextRequest(0).cursor(), false, 0),
+                G);
+    assertThat(page.events()).isEmpty();
+    assertThat(page.unavailable()).isEmpty();
+    consumer.store(page);
+    assertThat(drain()).hasSize(6);
+  }
+
+  private List<String> drain() {
+    return consumer.drain(fleet, G).stream().map(FeedTest::textOf).toList();
+  }
+
+  private static String textOf(FeedEvent event) {
+    if (event instanceof FeedEvent.State given) {
+      return event.board() + " " + given.reason() + " " + given.state().seq();
+    }
+    return event.board()
+        + " "
+        + (event instanceof FeedEvent.Edit it ? it.edit().seq() : ((FeedEvent.Fate) event).type());
+  }
+}
