@@ -73,11 +73,10 @@
       <artifactId>logback-classic</artifactId>
       <version>1.6.8</version>
     </dependency>
-    <!-- The client's tests against real servers live here, beside the fixture that starts them. -->
+    <!-- It offers the load that trains the compiler. Its tests against real servers live here too. -->
     <dependency>
       <groupId>tessera</groupId>
       <artifactId>tessera-client</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>tessera</groupId>

@@ -116,6 +116,9 @@ public final class Bench implements Callable<Integer> {
       return new Run(name, options, workload, options.urls, token, null).call();
     }
     try (var cluster = new LocalCluster(options.clusterSettings(workload, out))) {
+      if (workload.count("prepare") > 0) {
+        cluster.prepare();
+      }
       System.err.println("Starting " + workload.count("servers") + " servers");
       if (workload.faultKind() == FaultKind.STALL) {
         cluster.giveOwnDisk(requireNonNull(options.victim));

@@ -52,7 +52,7 @@ import tessera.server.runtime.StartupException;
     versionProvider = ReleaseInfo.class,
     footer = {
       "  build     Builds the server and the planners' page, which needs npm.",
-      "  prepare   Archives the server's classes for this Java, so that it starts sooner.",
+      "  prepare   Trains this Java on a small cluster, so that servers run faster.",
       "  release   Makes an archive of both that needs only Java.",
       "Tools, each with its own --help:",
       "  bench     Measures a cluster under load.",

@@ -129,6 +129,13 @@ public final class LocalCluster implements AutoCloseable {
     return new InetSocketAddress(settings.host, nextPort++);
   }
 
+  /** Runs {@code tessera prepare}. An old checkout lacks that command, and is measured as it is. */
+  public void prepare() throws IOException, InterruptedException {
+    if (settings.launcher.command("prepare").inheritIO().start().waitFor() != 0) {
+      System.err.println("The servers are not prepared, and may be slower for it");
+    }
+  }
+
   /** Starts the servers, founds the cluster, and returns an admin's token once all are ready. */
   public String found() throws IOException, InterruptedException {
     for (String name : addresses.keySet()) {

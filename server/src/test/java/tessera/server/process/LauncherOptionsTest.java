@@ -18,10 +18,14 @@ final class LauncherOptionsTest {
   private static final String FEW_COMPILERS = "-XX:CICompilerCount=3";
 
   private final Path home;
+  private String memoryMax = "max";
+  private String cpuMax = "max 100000";
 
   LauncherOptionsTest(@TempDir Path home) throws IOException {
     this.home = home;
     Files.copy(LaunchedProcess.LAUNCHER, home.resolve("tessera"));
+    Files.createSymbolicLink(
+        home.resolve("launcher"), LaunchedProcess.LAUNCHER.resolveSibling("launcher"));
     Files.createFile(home.resolve("VERSION"));
     Files.createFile(Files.createDirectory(home.resolve("lib")).resolve("in-use"));
     Files.writeString(home.resolve("release"), "JAVA_VERSION=\"17\"\n");
@@ -31,8 +35,9 @@ final class LauncherOptionsTest {
 
   /** JUnit would warn of a link that leads out of its folder. */
   @AfterEach
-  void removeLink() throws IOException {
+  void removeLinks() throws IOException {
     Files.delete(home.resolve("bin/java"));
+    Files.delete(home.resolve("launcher"));
   }
 
   @Test
@@ -47,6 +52,26 @@ final class LauncherOptionsTest {
         .doesNotContain(FEW_COMPILERS);
   }
 
+  @Test
+  void aContainersLimitsArePassedOnToJava() throws IOException {
+    assertThat(javaArgumentsFor("server")).noneMatch(it -> it.matches(".*(MaxRAM|orCount)=.*"));
+
+    memoryMax = "268435456";
+    cpuMax = "150000 100000";
+
+    assertThat(javaArgumentsFor("server"))
+        .contains("-XX:MaxRAM=268435456", "-XX:ActiveProcessorCount=2");
+  }
+
+  @Test
+  void aServerWithoutATrainedCacheKeepsTheOptionsThatAFailoverNeeds() throws IOException {
+    Files.writeString(home.resolve("release"), "JAVA_VERSION=\"25\"\n");
+
+    assertThat(javaArgumentsFor("server"))
+        .contains("-XX:PerMethodTrapLimit=0", "-Dtessera.untrained=true")
+        .doesNotContain("-XX:PerMethodTrapLimit=1");
+  }
+
   private List<String> javaArgumentsFor(String... arguments) throws IOException {
     var command = new ArrayList<>(List.of("bash", home.resolve("tessera").toString()));
     command.addAll(List.of(arguments));
@@ -55,6 +80,9 @@ final class LauncherOptionsTest {
     builder.environment().put("TESSERA_JAVA_HOME", home.toString());
     // This is how Bash exports a function.
     builder.environment().put("BASH_FUNC_nproc%%", "() { echo 32; }");
+    String cat =
+        "() { case ${1:-} in */memory.max) echo %s;; */cpu.max) echo %s;; *) command cat \"$@\";; esac; }";
+    builder.environment().put("BASH_FUNC_cat%%", cat.formatted(memoryMax, cpuMax));
     return List.of(new String(builder.start().getInputStream().readAllBytes(), UTF_8).split("\\s"));
   }
 }

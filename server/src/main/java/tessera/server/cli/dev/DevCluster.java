@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,14 +28,9 @@ import tessera.server.cli.DevPartition;
 import tessera.server.cli.SecretFile;
 import tessera.server.runtime.StartupException;
 
-/** Five server processes on this machine, with their secret, ports and data in one folder. */
-final class DevCluster {
+/** Server processes on this machine, with their secret, ports and data in one folder. */
+public final class DevCluster {
   static final String HOST = "127.0.0.1";
-
-  private static final int SERVERS = 5;
-
-  /** One for each server, and one for the controls. */
-  private static final int PORTS = SERVERS + 1;
 
   private static final int USUAL_PORT = 7400;
   private static final int MAX_PORT = 65_535;
@@ -43,6 +39,7 @@ final class DevCluster {
   private static final String LAUNCHER = System.getProperty("tessera.launcher", "./tessera");
 
   private final Path home;
+  private final int size;
   private final Path secretFile;
   private final int firstPort;
   private final Path partitionFile;
@@ -52,8 +49,9 @@ final class DevCluster {
   private volatile boolean reporting;
   private volatile boolean stopping;
 
-  DevCluster(Path home, @Nullable Integer port) throws IOException {
+  DevCluster(Path home, int size, @Nullable Integer port) throws IOException {
     this.home = home;
+    this.size = size;
     this.secretFile = home.resolve("secret");
     this.partitionFile = home.resolve("cut-off");
     DevPartition.write(partitionFile, cutOffPorts);
@@ -71,43 +69,71 @@ final class DevCluster {
     Files.writeString(portFile, firstPort + "\n");
   }
 
-  Secret secret() {
+  /** Picks ports at random, away from those of real servers and of outgoing connections. */
+  public static DevCluster throwaway(Path home, int size) throws IOException {
+    return new DevCluster(home, size, ThreadLocalRandom.current().nextInt(20_000, 30_000));
+  }
+
+  public Secret secret() {
     return SecretFile.read(secretFile);
   }
 
-  List<DevServer> servers() {
+  public List<DevServer> servers() {
     return servers;
   }
 
   int controlsPort() {
-    return firstPort + SERVERS;
+    return firstPort + size;
   }
 
-  /** All five are seeds, so that any two may be down and boards can still be made. */
+  /** Starts all servers, with the hooks through which the page controls them. */
   void start(List<String> moreFlags) throws IOException {
-    String seeds =
-        IntStream.range(0, SERVERS)
-            .mapToObj(i -> HOST + ":" + (firstPort + i))
-            .collect(Collectors.joining(","));
-    for (int i = 0; i < SERVERS; i++) {
-      String name = "s" + (i + 1);
-      Path data = home.resolve(name);
-
-      List<String> command = new ArrayList<>(List.of(LAUNCHER, "server", "--name", name));
-      command.addAll(List.of("--listen", HOST + ":" + (firstPort + i), "--data", data.toString()));
-      command.addAll(List.of("--seeds", seeds, "--secret-file", secretFile.toString()));
-      command.addAll(moreFlags);
-      // This also stops a server that was restarted by hand, and works even if this process is
-      // killed.
-      command.addAll(List.of("--exit-with", Long.toString(ProcessHandle.current().pid())));
-      command.addAll(List.of("--zone", "zone-" + "abc".charAt(i % 3)));
-      command.addAll(List.of("--dev-partition", partitionFile.toString()));
-      command.addAll(List.of("--dev-controls", "http://" + HOST + ":" + controlsPort()));
-      servers.add(new DevServer(name, firstPort + i, data, command, this::reportExit));
+    var flags = new ArrayList<>(moreFlags);
+    flags.addAll(List.of("--dev-partition", partitionFile.toString()));
+    flags.addAll(List.of("--dev-controls", "http://" + HOST + ":" + controlsPort()));
+    while (servers.size() < size) {
+      add(flags, System.getenv().getOrDefault(DevServer.JAVA_OPTIONS, ""));
     }
   }
 
-  void requireAlive() {
+  /**
+   * Starts the next server. All are seeds, so that boards can be made while any minority is down.
+   */
+  public void add(List<String> moreFlags, String javaOptions) throws IOException {
+    String seeds =
+        IntStream.range(0, size)
+            .mapToObj(i -> HOST + ":" + (firstPort + i))
+            .collect(Collectors.joining(","));
+    int index = servers.size();
+    String name = "s" + (index + 1);
+    int port = firstPort + index;
+    Path data = home.resolve(name);
+    List<String> command = new ArrayList<>(List.of(LAUNCHER, "server", "--name", name));
+    command.addAll(List.of("--listen", HOST + ":" + port, "--data", data.toString()));
+    command.addAll(List.of("--seeds", seeds, "--secret-file", secretFile.toString()));
+    // This also stops a server that was restarted by hand, and works even if this process is
+    // killed.
+    command.addAll(List.of("--exit-with", Long.toString(ProcessHandle.current().pid())));
+    command.addAll(List.of("--zone", "zone-" + "abc".charAt(index % 3)));
+    command.addAll(moreFlags);
+    servers.add(new DevServer(name, port, data, command, javaOptions, this::reportExit));
+  }
+
+  /** Founds the cluster if need be, and returns a client of its first server once all are ready. */
+  public AdminClient found(String token, Duration patience) throws InterruptedException {
+    List<AdminClient> clients =
+        servers.stream()
+            .map(server -> URI.create(server.url()))
+            .map(url -> new AdminClient(url, token, patience, why -> requireAlive()))
+            .toList();
+    clients.get(0).send("POST", "/v1/init", "");
+    for (AdminClient client : clients) {
+      client.send("GET", "/readyz", "");
+    }
+    return clients.get(0);
+  }
+
+  public void requireAlive() {
     for (DevServer server : servers) {
       if (!server.process().isAlive() && !stopping) {
         throw new StartupException(server.name() + " has stopped: " + lastLine(server.log()));
@@ -169,19 +195,21 @@ final class DevCluster {
     }
   }
 
-  void stop() {
+  public void stop() {
     stopping = true;
     servers.forEach(server -> server.process().destroyForcibly());
     servers.forEach(server -> server.process().onExit().join());
   }
 
-  private static int firstOfFreePorts(int from) {
-    for (int first = from; first > 0 && first + PORTS - 1 <= MAX_PORT; first += PORTS) {
-      if (IntStream.range(first, first + PORTS).allMatch(DevCluster::isFree)) {
+  private int firstOfFreePorts(int from) {
+    int ports = size + 1; // The last is for the controls.
+    for (int first = from; first > 0 && first + ports - 1 <= MAX_PORT; first += ports) {
+      if (IntStream.range(first, first + ports).allMatch(DevCluster::isFree)) {
         return first;
       }
     }
-    throw new StartupException("found no six free ports from " + from + " on; change --port");
+    throw new StartupException(
+        "found no " + ports + " free ports from " + from + " on; change --port");
   }
 
   private static boolean isFree(int port) {

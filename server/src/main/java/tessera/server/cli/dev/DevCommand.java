@@ -1,7 +1,6 @@
 package tessera.server.cli.dev;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tessera.server.cli.AdminClient;
 import tessera.server.cli.PageFolder;
 import tessera.server.cli.TokenCommand;
 import tessera.server.runtime.DataFolder;
@@ -24,6 +22,7 @@ import tessera.server.runtime.StartupException;
 public final class DevCommand implements Callable<Integer> {
   static final Duration TOKEN_LIFETIME = Duration.ofDays(30);
 
+  private static final int SERVERS = 5;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   @Option(names = "--dir", description = "Where it keeps its state; ./.tessera.")
@@ -53,12 +52,12 @@ public final class DevCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Path home = dir.toAbsolutePath().normalize();
     try (var unused = DataFolder.lock(home)) {
-      var cluster = new DevCluster(home, port);
+      var cluster = new DevCluster(home, SERVERS, port);
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop));
       System.err.println("Starting five servers...");
       cluster.start(DevApps.flags(home, appJars));
       String token = TokenCommand.adminToken(cluster.secret(), "dev", TOKEN_LIFETIME);
-      prepare(cluster, token);
+      DemoBoards.create(cluster.found(token, PATIENCE));
       var planners = new DemoPlanners(!noColleagues);
       planners.start(cluster);
       new DevControls(cluster, planners).listen();
@@ -69,19 +68,6 @@ public final class DevCommand implements Callable<Integer> {
     } catch (IOException e) {
       throw new StartupException("cannot run a cluster in " + home + ": " + e);
     }
-  }
-
-  private static void prepare(DevCluster cluster, String token) throws InterruptedException {
-    List<AdminClient> clients =
-        cluster.servers().stream()
-            .map(server -> URI.create(server.url()))
-            .map(url -> new AdminClient(url, token, PATIENCE, why -> cluster.requireAlive()))
-            .toList();
-    clients.get(0).send("POST", "/v1/init", "");
-    for (AdminClient client : clients) {
-      client.send("GET", "/readyz", "");
-    }
-    DemoBoards.create(clients.get(0));
   }
 
   private static void introduce(List<DevServer> servers, String token) {

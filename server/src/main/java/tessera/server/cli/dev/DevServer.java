@@ -10,25 +10,35 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One server of {@code tessera dev}, across all restarts of its process. */
-final class DevServer {
+/** One server of a {@link DevCluster}, across all restarts of its process. */
+public final class DevServer {
+  static final String JAVA_OPTIONS = "TESSERA_JAVA_OPTS";
+
   private final String name;
   private final int port;
   private final Path data;
   private final Path log;
   private final List<String> command;
+  private final String javaOptions;
   private final Consumer<DevServer> onExit;
   private Process process;
   private boolean paused;
 
   /** Starts the server's process. */
-  DevServer(String name, int port, Path data, List<String> command, Consumer<DevServer> onExit)
+  DevServer(
+      String name,
+      int port,
+      Path data,
+      List<String> command,
+      String javaOptions,
+      Consumer<DevServer> onExit)
       throws IOException {
     this.name = name;
     this.port = port;
     this.data = data;
     this.log = data.resolveSibling(name + ".log");
     this.command = command;
+    this.javaOptions = javaOptions;
     this.onExit = onExit;
     Files.deleteIfExists(log);
     this.process = launch();
@@ -42,7 +52,7 @@ final class DevServer {
     return port;
   }
 
-  String url() {
+  public String url() {
     return "http://" + DevCluster.HOST + ":" + port;
   }
 
@@ -54,7 +64,7 @@ final class DevServer {
     return log;
   }
 
-  synchronized Process process() {
+  public synchronized Process process() {
     return process;
   }
 
@@ -67,12 +77,12 @@ final class DevServer {
   }
 
   /** Sends SIGKILL, which loses no data and also stops a paused server. */
-  synchronized void kill() throws InterruptedException {
+  public synchronized void kill() throws InterruptedException {
     process.destroyForcibly().waitFor();
     paused = false;
   }
 
-  synchronized void restart() throws IOException, InterruptedException {
+  public synchronized void restart() throws IOException, InterruptedException {
     kill();
     process = launch();
   }
@@ -90,7 +100,7 @@ final class DevServer {
     process = launch();
   }
 
-  synchronized void setPaused(boolean pause) throws IOException, InterruptedException {
+  public synchronized void setPaused(boolean pause) throws IOException, InterruptedException {
     if (process.isAlive()) {
       String kill = "kill -" + (pause ? "STOP " : "CONT ") + process.pid();
       new ProcessBuilder("sh", "-c", kill).start().waitFor();
@@ -100,11 +110,10 @@ final class DevServer {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private Process launch() throws IOException {
+    var builder = new ProcessBuilder(command);
+    builder.environment().put(JAVA_OPTIONS, javaOptions);
     Process started =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(log.toFile()))
-            .start();
+        builder.redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile())).start();
     started.onExit().thenRun(() -> onExit.accept(this));
     return started;
   }

@@ -1,4 +1,4 @@
-package tessera.server.runtime;
+package tessera.server.training;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +22,7 @@ public final class ClassList {
     for (String jar : jars) {
       try (var zip = new ZipFile(jar)) {
         for (ZipEntry entry : Collections.list(zip.entries())) {
-          if (entry.getName().endsWith(".class") && !entry.getName().endsWith("-info.class")) {
+          if (isClass(entry)) {
             try (InputStream in = zip.getInputStream(entry)) {
               print(new ClassReader(in));
             }
@@ -30,6 +30,10 @@ public final class ClassList {
         }
       }
     }
+  }
+
+  static boolean isClass(ZipEntry entry) {
+    return entry.getName().endsWith(".class") && !entry.getName().endsWith("-info.class");
   }
 
   private static void print(ClassReader type) {
