@@ -128,6 +128,7 @@
 - [Torn writes that destroy their sectors](torn-sectors.md)
 - [Torture's experiments, and its exact time limits](torture-experiments.md)
 - [Checking real servers while rosters change](torturing-rosters.md)
+- [A compiler that is trained on failures](trained-compiler.md)
 - [Apps that keep `seq` and do not say so](undeclared-versions.md)
 - [A request with an unknown field is refused](unknown-fields.md)
 - [Disk format 8 is no longer read](unreleased-formats.md)
