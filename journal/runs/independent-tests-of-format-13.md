@@ -47,7 +47,8 @@ The fixed seeds of `./check` found two more bugs, once the changes had shifted t
 
 Two fault tests were wrong, and were replaced and then checked by a second reader. `SlowServerTest` forbade a harmless fetch after a comparison of hashes, and so failed 4 of 60 seeds at `7e778559` too. The torture demanded that an edit without `at` is confirmed straight after `accept-loss`, which is now refused on purpose.
 
-A damaged mirror that is kept can be one that its server had disowned, if the damage undoes its erasure. A crash before that erasure is synced has always had the same effect. We know this only from reading.
+A damaged mirror that is kept can be one that its server had disowned, if the damage undoes its erasure. A crash before that erasure is synced has always had the same effect. We tried it later by never erasing a mirror. A server that had followed an old sole seed found that out again, in every case of `OldSoleSeedTest`. But an adopted server went by its former directory for good, so a damaged mirror of another cluster is now given up at the start. A crash cannot cause that, since the erasure precedes the new id in the log.
+A damaged excerpt of several pieces is still erased, because it has no hash by which to check them. That costs nothing, since the keepers have the whole directory and take a `vouch`.
 
 ## Earlier reproductions that now end differently
 

@@ -58,9 +58,13 @@ public final class MirrorStore implements DirectoryMirror.Listener {
   /**
    * Restores the mirror from disk, and starts persisting its changes. A damaged ledger holds an
    * earlier mirror, which is kept: if a loss of power took every server's, none could take the
-   * command that a waiting directory needs.
+   * command that a waiting directory needs. But the damage may have undone the erasure of a mirror
+   * whose cluster the server has left.
+   *
+   * @param cluster the id that the server has on record, or 0 if none is known
    */
-  public void recover() {
+  public void recover(long cluster) {
+    boolean wasDamaged = ledger.wasDamaged();
     var snapshot = new ArrayList<Event>();
     var tail = new ArrayList<Event>();
     ledger.replay(
@@ -78,6 +82,9 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     needsCheckpoint = mirror.seq() == 0;
     ledger.onCheckpointWanted(this::onCheckpointWanted);
     mirror.addListener(this);
+    if (wasDamaged && mirror.seq() > 0 && cluster != 0 && cluster != mirror.directory().cluster()) {
+      mirror.abandon();
+    }
   }
 
   @Override

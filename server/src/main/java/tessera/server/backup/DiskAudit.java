@@ -31,7 +31,7 @@ public record DiskAudit(
     LogSettings settings = LogSettings.DEFAULT.forHeap(Runtime.getRuntime().maxMemory());
     Log log = SegmentedLog.recover(disk, settings, clock, new SplittableRandom(), metrics);
     var mirror = new DirectoryMirror(FleetSettings.DEFAULT.keepers());
-    new MirrorStore(mirror, log, clock).recover();
+    new MirrorStore(mirror, log, clock).recover(0);
     List<Integer> groups = log.ledgers(Log.Namespace.GROUP);
     return new DiskAudit(
         disk.segments().size(),

@@ -38,6 +38,7 @@ class LargeMirrorTest {
   /** The directory's hash at each seq. */
   private final List<StateHash> hashes = new ArrayList<>(List.of(directory.hash()));
 
+  private long cluster = 7;
   private DirectoryMirror mirror = recoverMirror();
   private int boards;
   private long mostBytesInATurn;
@@ -139,6 +140,23 @@ class LargeMirrorTest {
     assertThat(mirror.directory().toJson()).isEqualTo(directory.toJson());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8})
+  void oneWhoseErasureIsDamagedCountsOnlyIfItsServerIsStillInItsCluster(long now) {
+    startWith(10);
+    mirror.abandon();
+    fixture.sync();
+    fixture.disk.spoilLastWrite();
+    fixture.history(1).append(1, new byte[10]);
+    fixture.sync();
+
+    cluster = now;
+    restart();
+
+    assertThat(mirror.directory().cluster()).isEqualTo(7);
+    assertThat(mirror.isDisowned()).isEqualTo(now != 7);
+  }
+
   private void startWith(int count) {
     List<ServerId> seeds = List.of(new ServerId("A"), new ServerId("B"), new ServerId("C"));
     apply(new DirectoryChange.FoundCluster(7, new Roster(seeds)));
@@ -196,7 +214,7 @@ class LargeMirrorTest {
 
   private DirectoryMirror recoverMirror() {
     var recovered = new DirectoryMirror(64);
-    new MirrorStore(recovered, fixture.log, fixture.clock()).recover();
+    new MirrorStore(recovered, fixture.log, fixture.clock()).recover(cluster);
     return recovered;
   }
 
