@@ -62,8 +62,8 @@ loads_trained_cache() (
   [[ -f $cache ]] || exit
   set -f
   for option in ${TESSERA_JAVA_OPTS:-}; do [[ $option == -Xlog* ]] || own+=("$option"); done
-  "$java_home/bin/java" "${options[@]}" ${own[@]+"${own[@]}"} -XX:-AlwaysPreTouch -XX:AOTMode=on \
-    -XX:AOTCache="$cache" -cp "$build/*" -version </dev/null >/dev/null 2>&1
+  "$java_home/bin/java" "${options[@]}" -XX:AOTMode=on -XX:AOTCache="$cache" -cp "$build/*" \
+    ${own[@]+"${own[@]}"} -XX:-AlwaysPreTouch -version </dev/null >/dev/null 2>&1
 )
 
 add_best_cache() {
