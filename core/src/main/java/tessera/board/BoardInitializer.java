@@ -213,6 +213,8 @@ final class BoardInitializer {
         history.erase();
       }
       history.startAt(lastSeq());
+    } else {
+      history.onRestoredWhole();
     }
     onBegun.run();
     return new Answer.Created(true);

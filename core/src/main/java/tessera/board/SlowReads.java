@@ -1,5 +1,6 @@
 package tessera.board;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
@@ -19,6 +20,9 @@ import tessera.runtime.Clock;
 final class SlowReads {
   private static final int MAX_OPEN = 1_024;
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
+
+  /** A report of the retention goes without the oldest state, which clients seldom need of it. */
+  private static final long REPORT_PATIENCE_NANOS = MILLISECONDS.toNanos(400);
 
   /** How long a search, or its result, waits for the next try. */
   private static final long LINGER_NANOS = SECONDS.toNanos(10);
@@ -66,7 +70,7 @@ final class SlowReads {
 
     void await(Consumer<Answer> answer) {
       waiter = answer;
-      timer.setAfter(PATIENCE_NANOS);
+      timer.setAfter(request instanceof PastRequest.Reach ? REPORT_PATIENCE_NANOS : PATIENCE_NANOS);
       answerIfEnded();
     }
 
@@ -94,11 +98,9 @@ final class SlowReads {
       // Any other question may have another answer by the next try.
       if (request instanceof PastRequest.AtSeq || request instanceof PastRequest.AsOf) {
         refused.put(request, this);
-        timer.setAfter(LINGER_NANOS);
-      } else {
-        isAbandoned = true;
       }
-      late.accept(BoardRefusals.overloaded("the history is still being read; ask again"));
+      timer.setAfter(LINGER_NANOS);
+      late.accept(BoardRefusals.STILL_READING);
     }
   }
 }

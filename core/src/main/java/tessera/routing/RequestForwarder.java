@@ -379,7 +379,8 @@ final class RequestForwarder {
               && (monitoredServers.hasFullDisk(from) || asksForCopy()))) {
         failure = refused;
       }
-      if (refused.reason() == Answer.Refused.Reason.OUT_OF_ORDER) {
+      if (refused.reason() == Answer.Refused.Reason.OUT_OF_ORDER
+          || refused.equals(BoardRefusals.STILL_READING)) {
         fail(refused);
       } else if (!isRetriedByClient() || from.equals(self) || isExcused(from)) {
         // A local refusal may be about this server alone, such as a shortage of memory.
@@ -452,6 +453,7 @@ final class RequestForwarder {
               || request instanceof PastRequest
               || request instanceof CatalogRequest)
           && goneAnswers > 0
+          && !answer.equals(BoardRefusals.STILL_READING)
           && !(answer instanceof Answer.Invalid invalid && !invalid.isGoneHere())
           && goneAnswers < route.roster().size()) {
         finish(RoutingRefusals.historyInDoubt(), null);

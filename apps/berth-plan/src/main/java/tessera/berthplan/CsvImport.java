@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
@@ -31,18 +33,30 @@ final class CsvImport {
   private static final Pattern NAMED_CALLS =
       Pattern.compile("calls? '(.*?)'(?: and '(.*?)')? [a-z]");
 
+  private static final Pattern WHOLE_NUMBER =
+      Pattern.compile("([1-9]\\d{0,2}(?:[,.\\h]\\d{3}){2,6}|\\d{1,20})(?:[.,]0{1,2})?");
+
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d[.,]\\d{1,20}E\\+\\d\\d");
+
   private final Parser.Contents present;
   private final Map<Utf8Text, Call> before;
   private final Optional<ZoneId> zone;
   private final Set<Utf8Text> berths;
   private final Set<Utf8Text> cranes;
+  private final Set<Utf8Text> fieldNames = new HashSet<>();
+  private final Map<String, List<Utf8Text>> fieldsByLowerCase;
   private final List<Call> calls = new ArrayList<>();
   private final Map<String, Long> rowsById = new HashMap<>();
 
   private CsvImport(Parser.Contents present) {
     this.present = present;
     this.before = PlanDiff.byId(present.calls());
+    for (Call call : present.calls()) {
+      call.fields().forEach(field -> fieldNames.add(field.name()));
+    }
     this.zone = CsvCells.zoneOf(present);
+    this.fieldsByLowerCase =
+        fieldNames.stream().collect(Collectors.groupingBy(CsvImport::lowerCaseOf));
     this.berths = new HashSet<>(present.equipment().addBerths());
     this.cranes = new HashSet<>(present.equipment().addCranes());
   }
@@ -69,6 +83,9 @@ final class CsvImport {
   private Call callIn(CsvTable.Row row) {
     Utf8Text id = nameIn("id", row.cell("id"), before.keySet());
     Call old = before.get(id);
+    require(
+        !row.cell("berth").isEmpty() || !row.cell("start").isEmpty(),
+        "it has neither a berth nor a start; every row under the headings must be a call");
     Utf8Text berth = piece("berth", row.cell("berth"), berths);
     long start = timeIn(row, "start");
     long end = timeIn(row, "end");
@@ -134,6 +151,16 @@ final class CsvImport {
     if (old != null && plain(old.toString()).equals(plain(cell))) {
       return old;
     }
+    if (old != null && isRewrittenNumber(old.toString(), cell)) {
+      return old;
+    }
+    require(
+        !ROUNDED_NUMBER.matcher(cell).matches(),
+        "the "
+            + what
+            + " "
+            + quoted(cell)
+            + " is a number that a spreadsheet has shortened; format its column as text");
     Utf8Text text = Utf8Text.of(cell);
     require(text.toString().equals(cell), "the " + what + " has half of a surrogate pair");
     require(
@@ -142,21 +169,30 @@ final class CsvImport {
     return text;
   }
 
+  /** A spreadsheet takes digits for a number, and writes that its own way: 0093 as 93 or 93.0. */
+  private static boolean isRewrittenNumber(String old, String cell) {
+    Matcher number = WHOLE_NUMBER.matcher(cell);
+    return number.matches()
+        && old.replaceFirst("^0+(?=.)", "").equals(number.group(1).replaceAll("\\D", ""));
+  }
+
   private static String plain(String text) {
     String composed = Normalizer.normalize(text, Normalizer.Form.NFC);
     return CsvCells.stripped(composed).replace("\r\n", "\n").replace('\r', '\n');
   }
 
   /** An empty cell means no field, unless the call has that field empty. */
-  private static List<CustomField> fieldsIn(CsvTable.Row row, List<CustomField> old) {
+  private List<CustomField> fieldsIn(CsvTable.Row row, List<CustomField> old) {
     var was = new HashMap<Utf8Text, Utf8Text>();
     old.forEach(field -> was.put(field.name(), field.value()));
+    var named = new HashSet<Utf8Text>();
     var values = new TreeMap<>(was);
     values.values().removeIf(value -> !plain(value.toString()).isEmpty());
     row.fields()
         .forEach(
             (heading, cell) -> {
-              Utf8Text name = nameIn("heading", heading, was.keySet());
+              Utf8Text name = fieldNamed(heading);
+              require(named.add(name), "two columns mean the field '" + name + "'");
               values.put(name, textIn(heading, cell, was.get(name), Limits.MAX_CUSTOM_VALUE_BYTES));
             });
     require(
@@ -165,6 +201,20 @@ final class CsvImport {
     return values.entrySet().stream()
         .map(it -> new CustomField(it.getKey(), it.getValue()))
         .toList();
+  }
+
+  /** A heading in another case means the plan's field, if that leaves no doubt. */
+  private Utf8Text fieldNamed(String heading) {
+    Utf8Text name = nameIn("heading", heading, fieldNames);
+    if (fieldNames.contains(name)) {
+      return name;
+    }
+    List<Utf8Text> alike = fieldsByLowerCase.getOrDefault(lowerCaseOf(name), List.of());
+    return alike.size() == 1 ? alike.get(0) : name;
+  }
+
+  private static String lowerCaseOf(Utf8Text name) {
+    return name.toString().toLowerCase(Locale.ROOT);
   }
 
   private State finish() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -64,6 +65,7 @@ final class CsvTest {
         "Late | \"Late | row 2: a cell's quotation marks",
         "Late | Late, very | row 2: '93' is in a column without a heading",
         "C1;C2 | C1 C2 | row 2: the board has no crane 'C1 C2'; put semicolons",
+        ",93 | ,9.3E+11 | row 2: the IMO '9.3E+11' is a number that a spreadsheet has shortened",
         "berth | quay | row 1: the headings lack berth",
         "IMO | Note | row 1: the column 'Note' is there twice"
       })
@@ -119,6 +121,12 @@ final class CsvTest {
     byte[] plan = app.withCsv(quay, CLEAN.replace("Late", "\"Late,\nvery \""));
 
     assertThat(app.withCsv(plan, CLEAN.replace("Late", "\"Late,\r\nvery\""))).isEqualTo(plan);
+
+    byte[] numbered = app.withCsv(quay, CLEAN.replace(",93", ",09321483"));
+    for (String number : List.of("9321483", "9321483.0", "\"9,321,483\"")) {
+      assertThat(app.withCsv(numbered, CLEAN.replace("IMO", "Imo").replace(",93", "," + number)))
+          .isEqualTo(numbered);
+    }
   }
 
   private byte[] quayIn(String zone) {

@@ -28,6 +28,9 @@ public final class BaseSchedule {
 
   private static final int EDIT_BYTES_PER_STATE_BYTE = 3;
 
+  /** Twice this takes seconds to replay, so the largest boards get no more than that. */
+  private static final long MOST_EDIT_BYTES = 16 << 20;
+
   /** What an edit counts for beside its operations. */
   private static final int ENVELOPE_BYTES = 128;
 
@@ -45,7 +48,7 @@ public final class BaseSchedule {
   private long steadyAfter = NOT_BEGUN;
 
   /** No edit up to this ordinal has a base. */
-  private long unbasedThrough;
+  private long unbasedThrough = NOT_BEGUN;
 
   /** Returns when the board's day began that this time is in. */
   public static long startOfDay(String board, long millis) {
@@ -64,7 +67,8 @@ public final class BaseSchedule {
 
   /** Notes that the edit which is being applied has its base, or that none could be made. */
   void onBase(BoardContent content, int stateBytes) {
-    long least = Math.max(LEAST_EDIT_BYTES, (long) EDIT_BYTES_PER_STATE_BYTE * stateBytes);
+    long byState = Math.min((long) EDIT_BYTES_PER_STATE_BYTE * stateBytes, MOST_EDIT_BYTES);
+    long least = Math.max(LEAST_EDIT_BYTES, Math.max(byState, stateBytes));
     bytesLeft = least + Math.floorMod(content.knownDigest() + content.name().hashCode(), least);
     beginDay(content.name(), content.timeMillis());
   }
@@ -77,8 +81,7 @@ public final class BaseSchedule {
     long millis = content.editMillis();
     if (steadyAfter == NOT_BEGUN) {
       steadyAfter = ordinal - 1;
-      // The edits of a restored history may have brought their bases.
-      unbasedThrough = content.seq() == ordinal ? ordinal - 1 : 0;
+      unbasedThrough = unbasedThrough == NOT_BEGUN ? ordinal - 1 : unbasedThrough;
     } else if (millis != 0 && millis < lastDatedMillis) {
       steadyAfter = ordinal - 1;
       beginDay(content.name(), millis);
@@ -99,7 +102,12 @@ public final class BaseSchedule {
   }
 
   long unbasedThrough() {
-    return unbasedThrough;
+    return Math.max(0, unbasedThrough);
+  }
+
+  /** Notes what a search has shown, or with 0 that a restored history may have brought bases. */
+  void onUnbasedThrough(long ordinal) {
+    unbasedThrough = Math.max(unbasedThrough, ordinal);
   }
 
   void write(Encoder out, long format) {

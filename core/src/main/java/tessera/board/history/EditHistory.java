@@ -192,6 +192,11 @@ public final class EditHistory {
     return ordinal < lastUnrefuted && former.hasSpared(ordinal + 1);
   }
 
+  /** Notes that the edits which a restore has uploaded may have bases. */
+  public void onRestoredWhole() {
+    schedule.onUnbasedThrough(0);
+  }
+
   /** Begins the history after the {@code seq} to which the board was restored or has jumped. */
   public void startAt(long seq) {
     stream.raiseFloor(jumps.ordinalOf(seq));

@@ -26,7 +26,7 @@ public final class HistoryScan {
     boolean visit(List<Entry> page);
   }
 
-  private static final int FIRST_WINDOW = 1 << 10;
+  static final int FIRST_WINDOW = 1 << 10;
   private static final int MAX_WINDOW = 1 << 16;
 
   private static final Answer UNREADABLE =
@@ -139,13 +139,7 @@ public final class HistoryScan {
           return passed.isEmpty();
         };
     Runnable then = () -> found.accept(passed.isEmpty() ? null : passed.get(0));
-    long end = Math.min(last, after + FIRST_WINDOW);
-    forward(
-        after,
-        end,
-        visitor,
-        () -> forward(passed.isEmpty() ? end : last, last, visitor, then, lacking),
-        lacking);
+    forward(after, last, visitor, then, lacking);
   }
 
   /** Gives the last edit in a range that passes the test, or null. It reads from the end. */

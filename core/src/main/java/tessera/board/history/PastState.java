@@ -211,17 +211,34 @@ public final class PastState {
 
   /** Finds the {@code seq} of the first base from this one on, or else that of the present. */
   public void oldestSeq(long fromSeq, LongConsumer found) {
-    long after = Math.max(history.stream().first() - 1, history.schedule().unbasedThrough());
-    oldestSeqAfter(Math.max(after, jumps.ordinalOf(jumps.lastSeqUpTo(fromSeq))), found);
+    oldestSeqAfter(Math.max(unbasedThrough(), jumps.ordinalOf(jumps.lastSeqUpTo(fromSeq))), found);
   }
 
+  private long unbasedThrough() {
+    return Math.max(history.stream().first() - 1, history.schedule().unbasedThrough());
+  }
+
+  /**
+   * A history from an old backup may have millions of edits without a base, so none is read twice.
+   */
   private void oldestSeqAfter(long after, LongConsumer found) {
     long seq = board.seq();
+    long last = last();
+    long end = Math.min(last, after + HistoryScan.FIRST_WINDOW);
     scan.firstOf(
         after,
-        last(),
+        end,
         ArchivedEdit::hasBase,
-        entry -> found.accept(entry == null ? seq : seqBefore(entry.ordinal())),
+        entry -> {
+          if (after == unbasedThrough() && after < end && history.stream().lost().isEmpty()) {
+            history.schedule().onUnbasedThrough(entry == null ? end : entry.ordinal() - 1);
+          }
+          if (entry == null && end < last) {
+            oldestSeqAfter(end, found);
+          } else {
+            found.accept(entry == null ? seq : seqBefore(entry.ordinal()));
+          }
+        },
         lacking -> {
           if (history.lackOf(lacking) == HistoryPage.Outcome.GONE) {
             oldestSeqAfter(history.stream().lackingThrough(lacking), found);

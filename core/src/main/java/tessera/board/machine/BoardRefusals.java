@@ -54,6 +54,11 @@ public final class BoardRefusals {
   private static final int SOON_MILLIS = 20;
   private static final int LATER_MILLIS = 100;
 
+  /** The replica goes on with the read, and no other need begin it. */
+  public static final Answer STILL_READING =
+      new Answer.Refused(
+          Answer.Refused.Reason.OVERLOADED, "the history is still being read; ask again", 1);
+
   private BoardRefusals() {}
 
   public static Rejection notAt(long ifSeq, long seq) {

@@ -54,6 +54,8 @@ final class RestoredHistoryTest {
     fleet.restart(A, B, C);
     List<Event.Edit> longer = historyAfter(0);
     assertThat(longer).hasSize(EDITS + 1);
+    assertThat(ask(new PastRequest.AtSeq("north", 1)))
+        .hasFieldOrPropertyWithValue("hash", past.get(0).hash());
 
     restore(backUp(UnaryOperator.identity()), keepsSeqs);
     restore(backUp(UnaryOperator.identity()), keepsSeqs);
