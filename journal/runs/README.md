@@ -13,6 +13,7 @@
 - [How a server's costs grow with the fleet, up to 3,200 servers](fleet-at-scale.md)
 - [What the changes for the fleet bought on real machines](fleet-on-real-machines.md)
 - [Measuring many phases of one run on a fleet](fleet-runs.md)
+- [The front log and real losses of power](front-log-and-power-cuts.md)
 - [Lanes, polling and the collector on a full machine](full-machine.md)
 - [Harborline on separate machines, a second time](full-size-again.md)
 - [Independent reviews of changed tests and protocols](independent-reviews.md)
