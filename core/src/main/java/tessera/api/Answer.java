@@ -181,6 +181,8 @@ public sealed interface Answer
       UNKNOWN_FIELD,
       /** The policy file revokes the token. Only a gateway gives this. */
       REVOKED,
+      /** The policy file forbids another board, or so long a retention. */
+      OVER_QUOTA,
       /** Only the server of the feed's consumer gives this. */
       BAD_CURSOR
     }

@@ -17,7 +17,8 @@ public sealed interface CatalogAnswer extends Answer {
     SURVEYED,
     HEADS,
     PAGE,
-    MATCHES
+    MATCHES,
+    SUMS
   }
 
   void write(Encoder out);
@@ -36,6 +37,7 @@ public sealed interface CatalogAnswer extends Answer {
               in.list(EventCodec::readEdit),
               in.number(),
               in.choice(Run.End.values()));
+      case SUMS -> new Sums(in.list(Sums.Sum::read), in.flag());
       case JUMP -> new Jump(in.number());
       case STATE -> State.read(in);
       case SURVEYED -> new Surveyed(in.list(Surveyed.Word::read));
@@ -222,6 +224,25 @@ public sealed interface CatalogAnswer extends Answer {
           .string(next)
           .flag(isFresh)
           .flag(hasAllNames);
+    }
+  }
+
+  /** One sum for each glob that was asked. */
+  record Sums(List<Sums.Sum> sums, boolean hasBoard) implements CatalogAnswer {
+    /** The bytes lack those of the {@code unavailable} boards. */
+    public record Sum(long boards, long bytes, long unavailable) {
+      private static Sum read(Decoder in) {
+        return new Sum(in.number(), in.number(), in.number());
+      }
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.choice(Kind.SUMS)
+          .list(
+              sums,
+              (sum, to) -> to.number(sum.boards()).number(sum.bytes()).number(sum.unavailable()))
+          .flag(hasBoard);
     }
   }
 

@@ -31,7 +31,8 @@ public sealed interface CatalogRequest extends Request {
     LIST_HEADS,
     LIST_CANDIDATES,
     CHANGES,
-    SEARCH
+    SEARCH,
+    SUM_HEADS
   }
 
   void write(Encoder out);
@@ -75,6 +76,7 @@ public sealed interface CatalogRequest extends Request {
               in.flag(),
               in.number());
       case SEARCH -> new Search(BoardSelection.read(in), readSearch(in));
+      case SUM_HEADS -> new SumHeads(in.list(Decoder::string), in.string());
     };
   }
 
@@ -295,6 +297,23 @@ public sealed interface CatalogRequest extends Request {
     public void write(Encoder out) {
       selection.write(out.choice(Kind.LIST_CANDIDATES));
       writeSearch(search, out);
+    }
+  }
+
+  /**
+   * Asks for the {@link CatalogAnswer.Sums} of the boards that match each glob, deleted ones too.
+   *
+   * @param board one whose existence is asked too, or empty
+   */
+  record SumHeads(List<String> globs, String board) implements ToKeeper {
+    @Override
+    public BoardSelection selection() {
+      return BoardSelection.ALL;
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.choice(Kind.SUM_HEADS).list(globs, (glob, to) -> to.string(glob)).string(board);
     }
   }
 

@@ -364,6 +364,9 @@ final class BoardAccount {
         state instanceof SizedState sized
             ? sized.growthBound(opsJson, sized.memoryBytes() + pendingGrowth)
             : 0;
+    if (growth > 0 && isOverQuota()) {
+      return null;
+    }
     boolean multiplies = state instanceof SizedState sized && multiplies(sized, opsJson, growth);
     long hold = isHeld ? holdBytes(opsJson.length) : 0;
     long own = growth > 0 ? countedBytes : openBytes(current);
@@ -436,7 +439,14 @@ final class BoardAccount {
 
   private Answer refuseGrowth() {
     counters.overloads().increment();
-    return BoardRefusals.noRoomToGrow();
+    return isOverQuota()
+        ? BoardRefusals.overloaded(
+            "this board's quota is used up, so it may not grow; shrink or purge boards, or have the quota raised")
+        : BoardRefusals.noRoomToGrow();
+  }
+
+  private boolean isOverQuota() {
+    return machine != null && memory.isOverQuota(machine.content().name()) && !isDirectory(machine);
   }
 
   private Answer refuse(String why) {

@@ -130,6 +130,11 @@ public final class BoardTable {
     return resources.memory().freeHeapBytes() / 2;
   }
 
+  /** Has the boards that match refuse edits that may enlarge them, in place of those so far. */
+  public void forbidGrowthOf(List<String> globs) {
+    resources.memory().setOverQuota(globs);
+  }
+
   /** Takes note that the boards of some lane have grown or shrunk. */
   public void onHeapChanged() {
     resources.memory().onHeapChanged();

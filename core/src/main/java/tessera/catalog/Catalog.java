@@ -43,6 +43,7 @@ public final class Catalog {
   private final HeadReporter reporter;
   private final HeadKeeper heads;
   private final FeedRequests feeds;
+  private final QuotaGuard quotas;
 
   public Catalog(
       Siblings<Catalog> lanes,
@@ -67,7 +68,12 @@ public final class Catalog {
     this.heads = new HeadKeeper(reporter, mirror, directory, means.addresses(), deadlines, clock);
     this.feeds =
         new FeedRequests(mirror, resolver, this::askKeeper, boards.heap(), deadlines, clock);
+    this.quotas = new QuotaGuard(lanes.map(lane -> lane.quotas), boards, mirror, this, clock);
     new DeletedBoardKeeper(boards, mirror, directory, means.router(), ages, clock).start();
+  }
+
+  public QuotaGuard quotas() {
+    return quotas;
   }
 
   /** Whether another server's request is for {@link #serve}. */

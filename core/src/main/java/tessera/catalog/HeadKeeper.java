@@ -138,6 +138,15 @@ final class HeadKeeper {
 
   /** Answers exactly once, by the deadline. */
   void submit(CatalogRequest.ToKeeper request, long deadlineNanos, Consumer<Answer> answer) {
+    if (request instanceof CatalogRequest.SumHeads sum && !sum.board().isEmpty()) {
+      // The board before this one may just have been made through another server.
+      directory.catchUp(deadlineNanos, () -> take(request, deadlineNanos, answer), answer::accept);
+    } else {
+      take(request, deadlineNanos, answer);
+    }
+  }
+
+  private void take(CatalogRequest.ToKeeper request, long deadlineNanos, Consumer<Answer> answer) {
     boolean isSearch = request instanceof CatalogRequest.ListCandidates;
     Answer ready = mirror.isWhole() ? fromLastSurvey(request) : noLongerKeeper();
     if (ready != null) {
@@ -165,6 +174,10 @@ final class HeadKeeper {
       return wanted.isFresh() || ageNanos > gapNanos()
           ? null
           : last.heads(wanted.selection(), false);
+    } else if (request instanceof CatalogRequest.SumHeads wanted) {
+      return ageNanos < GAPS_PER_LISTING * gapNanos()
+          ? last.sums(wanted, mirror.directory())
+          : null;
     } else if (request instanceof CatalogRequest.ListBoards wanted
         && ageNanos < GAPS_PER_LISTING * gapNanos()
         && unlabelledIn(last).isEmpty()) {
@@ -311,6 +324,8 @@ final class HeadKeeper {
       BoardSelection selection = waiter.request.selection();
       if (waiter.request instanceof CatalogRequest.ListBoards wanted) {
         return made.page(wanted, labels);
+      } else if (waiter.request instanceof CatalogRequest.SumHeads wanted) {
+        return made.sums(wanted, mirror.directory());
       }
       Scan scan = waiter.scan();
       return scan == null

@@ -10,6 +10,10 @@ import tessera.api.BoardHead;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
+import tessera.api.Globs;
+import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
 
 /**
  * The outcome of one survey: a row for each board, in the order of their names.
@@ -72,6 +76,26 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
     var entries = new ArrayList<CatalogAnswer.Heads.Entry>();
     select(selection, "").forEach(row -> entries.add(row.toEntry(Map.of())));
     return new CatalogAnswer.Heads(entries, "", isFresh, hasAllNames);
+  }
+
+  /** Boards are counted in the directory, which knows of those made since the survey. */
+  CatalogAnswer.Sums sums(CatalogRequest.SumHeads request, Directory whole) {
+    var sums = new ArrayList<CatalogAnswer.Sums.Sum>();
+    for (String glob : request.globs()) {
+      long boards = 0;
+      long bytes = 0;
+      long unavailable = 0;
+      for (BoardEntry entry : whole.boards()) {
+        if (Globs.matches(glob, entry.name()) && !entry.group().equals(DirectoryApp.GROUP)) {
+          Row row = rowOf(entry.name());
+          boards++;
+          bytes += row == null ? 0 : row.head.bytes();
+          unavailable += row != null && !row.head.isKnown() ? 1 : 0;
+        }
+      }
+      sums.add(new CatalogAnswer.Sums.Sum(boards, bytes, unavailable));
+    }
+    return new CatalogAnswer.Sums(sums, whole.board(request.board()) != null);
   }
 
   /** A board whose head or labels are unknown is listed as such, whatever its labels may be. */

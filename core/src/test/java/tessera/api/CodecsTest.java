@@ -141,6 +141,7 @@ class CodecsTest {
             new CatalogRequest.ListBoards(SELECTION, List.of("port:rtm"), true, "a", 10),
             new Request.Referral(new CatalogRequest.ListHeads(SELECTION, true), 9),
             new CatalogRequest.ListHeads(SELECTION, true),
+            new CatalogRequest.SumHeads(List.of("trial-*"), "trial-1"),
             new CatalogRequest.ListCandidates(SELECTION, SEARCH),
             new CatalogRequest.Changes(SELECTION, CURSOR, true, 30),
             new CatalogRequest.Search(SELECTION, SEARCH),
@@ -287,6 +288,7 @@ class CodecsTest {
             new CatalogAnswer.Marks("north", MARKS, true),
             new CatalogAnswer.Run(ERA, List.of(), 41, CatalogAnswer.Run.End.DELETED),
             new CatalogAnswer.Jump(7),
+            new CatalogAnswer.Sums(List.of(new CatalogAnswer.Sums.Sum(2, 70_000, 1)), true),
             STATE,
             new CatalogAnswer.Surveyed(
                 List.of(

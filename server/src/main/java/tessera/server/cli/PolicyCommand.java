@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,12 +25,39 @@ public final class PolicyCommand implements Callable<Integer> {
     boolean agreed =
         servers.valueStream().allMatch(server -> troubleOf(server).isEmpty())
             && servers.valueStream().map(it -> it.path("fingerprint")).distinct().count() == 1;
+    try {
+      JsonNode quotas = remote.get("/v1/policy?usage=true").path("quotas");
+      report.set("quotas", quotas.isArray() ? quotas : report.arrayNode());
+    } catch (StartupException e) {
+      report.put("usageProblem", e.getMessage()); // Revocation needs no majority, but usage does.
+    }
     remote.show(report.put("agreed", agreed), PolicyCommand::print);
     return agreed ? 0 : 1;
   }
 
   private static String troubleOf(JsonNode server) {
     return server.path("trouble").asString("") + server.path("problem").asString("");
+  }
+
+  private static void printUsage(JsonNode report) {
+    if (report.has("usageProblem")) {
+      System.out.println("The quotas' use is unknown: " + report.path("usageProblem").asString());
+    } else if (!report.path("quotas").isEmpty()) {
+      var table = new TextTable("QUOTA", "BOARDS", "OF", "BYTES", "OF", "UNAVAILABLE", "MOST DAYS");
+      for (JsonNode quota : report.path("quotas")) {
+        table.addFields(
+            quota,
+            "boards",
+            "usedBoards",
+            "maxBoards",
+            "usedBytes",
+            "maxBytes",
+            "unavailable",
+            "maxRetainDays");
+      }
+      System.out.println();
+      table.print();
+    }
   }
 
   private static void print(JsonNode report) {
@@ -39,6 +67,7 @@ public final class PolicyCommand implements Callable<Integer> {
       table.addFields(row, "name", "fingerprint", "revoked", "trouble");
     }
     table.print();
+    printUsage(report);
     System.out.println(
         report.path("agreed").asBoolean()
             ? "Every server holds the same policy."

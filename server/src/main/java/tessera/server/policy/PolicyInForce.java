@@ -1,5 +1,8 @@
 package tessera.server.policy;
 
+import java.util.List;
+import tessera.api.CatalogAnswer;
+import tessera.api.Quota;
 import tessera.server.gateway.json.JsonWriter;
 
 /** The policy that a server goes by. Any thread may use it. */
@@ -25,5 +28,31 @@ public final class PolicyInForce {
     json.field("fingerprint", held.fingerprint())
         .field("revoked", held.revocations().issuedBeforeMillis().size())
         .field("problem", problem);
+  }
+
+  /** Also gives each of the quotas with its use. */
+  public void describe(JsonWriter json, List<Quota> quotas, CatalogAnswer.Sums found) {
+    describe(json);
+    json.name("quotas").beginArray();
+    for (int i = 0; i < quotas.size(); i++) {
+      Quota quota = quotas.get(i);
+      CatalogAnswer.Sums.Sum sum = found.sums().get(i);
+      json.beginObject();
+      json.field("boards", quota.boards())
+          .field("usedBoards", sum.boards())
+          .field("usedBytes", sum.bytes())
+          .field("unavailable", sum.unavailable());
+      limit(json, "maxBoards", quota.maxBoards());
+      limit(json, "maxBytes", quota.maxBytes());
+      limit(json, "maxRetainDays", quota.maxRetainDays());
+      json.endObject();
+    }
+    json.endArray();
+  }
+
+  private static void limit(JsonWriter json, String name, long most) {
+    if (most != Quota.UNLIMITED) {
+      json.field(name, most);
+    }
   }
 }

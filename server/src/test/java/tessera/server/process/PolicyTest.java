@@ -19,6 +19,7 @@ import tessera.server.testing.Socket;
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 final class PolicyTest {
   @AutoClose private ProcessCluster cluster;
+  private int edits;
 
   @BeforeEach
   void start(@TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
@@ -72,6 +73,81 @@ final class PolicyTest {
       assertThat(again.exitCode()).isNotZero();
       assertThat(again.err()).contains("cannot use the policy");
     }
+  }
+
+  @Test
+  void aQuotaLimitsBoardsAndRetentionAndCountsDeletedBoards() throws Exception {
+    write(
+        "{'quotas': [{'boards': 'trial-*', 'maxBoards': 2, 'maxRetainDays': 3}]}",
+        "s1",
+        "s2",
+        "s3");
+    Await.until("all hold it", () -> holdsAQuota("s1") && holdsAQuota("s2") && holdsAQuota("s3"));
+    Http admin = cluster.server("s1").http;
+
+    assertOverQuota(
+        admin.insist("PUT", "/v1/boards/trial-0", "{\"app\": \"json\", \"retainDays\": 4}"));
+    assertThat(List.of(make("trial-1", "s1"), make("trial-2", "s2"), make("other", "s3")))
+        .allMatch(made -> made.code() / 100 == 2);
+    assertOverQuota(make("trial-3", "s3"));
+    assertThat(make("trial-1", "s3").code()).isEqualTo(200);
+    assertThat(
+            admin
+                .insist("GET", "/v1/boards/trial-1/retention", "")
+                .json()
+                .path("retainDays")
+                .asInt())
+        .isEqualTo(3);
+    assertOverQuota(admin.insist("PUT", "/v1/boards/trial-1/retention", "{\"retainDays\": 4}"));
+    assertThat(report(0)).containsPattern("trial-\\* +2 +2 ");
+
+    admin.insist("DELETE", "/v1/boards/trial-2", "");
+    assertOverQuota(make("trial-3", "s2"));
+    admin.insist("DELETE", "/v1/boards/trial-2?purge=true", "");
+    assertThat(make("trial-3", "s2").code() / 100).isEqualTo(2);
+  }
+
+  @Test
+  void boardsBeyondTheirBytesMayShrinkButNotGrow() throws Exception {
+    write("{'quotas': [{'boards': 'trial-*', 'maxBytes': 100000}]}", "s1", "s2", "s3");
+    make("trial-1", "s1");
+    make("other", "s1");
+    String large = "{'op': 'add', 'path': '/large', 'value': '" + "x".repeat(150_000) + "'}";
+    String small = "{'op': 'add', 'path': '/small', 'value': 'x'}";
+    assertThat(edit("trial-1", large, "s1").code()).isEqualTo(200);
+
+    for (String server : List.of("s1", "s2", "s3")) {
+      Await.until(
+          "it refuses growth", () -> edit("trial-1", small, server).text().contains("quota"));
+      assertThat(edit("trial-1", small, server).json().path("reason").asString())
+          .isEqualTo("overloaded");
+    }
+    assertOverQuota(make("trial-2", "s2"));
+    assertThat(edit("other", large, "s2").code()).isEqualTo(200);
+
+    assertThat(edit("trial-1", "{'op': 'remove', 'path': '/large'}", "s2").code()).isEqualTo(200);
+    Await.until("it may grow again", () -> edit("trial-1", small, "s3").code() == 200);
+  }
+
+  private boolean holdsAQuota(String server) throws Exception {
+    return cluster.server(server).http.get("/v1/policy?usage=true").json().has("quotas");
+  }
+
+  private Http.Response make(String board, String server) throws Exception {
+    return cluster
+        .server(server)
+        .http
+        .insist("PUT", "/v1/boards/" + board, "{\"app\": \"json\", \"init\": {}}");
+  }
+
+  private Http.Response edit(String board, String op, String server) throws Exception {
+    String body = "{'client': 'c', 'n': %d, 'boards': {'%s': [%s]}}".formatted(++edits, board, op);
+    return cluster.server(server).http.send("POST", "/v1/edits", body.replace('\'', '"'));
+  }
+
+  private static void assertOverQuota(Http.Response answer) {
+    assertThat(answer.code()).as(answer.text()).isEqualTo(409);
+    assertThat(answer.json().path("reason").asString()).isEqualTo("over_quota");
   }
 
   private boolean isRevoked(Http holder, String server) throws Exception {

@@ -30,9 +30,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.EraMark;
 import tessera.api.PastRequest;
+import tessera.api.Quota;
 import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -56,6 +59,7 @@ import tessera.server.gateway.json.ResponseJson;
 import tessera.server.gateway.timing.EditTimes;
 import tessera.server.gateway.timing.TimeSummary;
 import tessera.server.metrics.PrometheusExporter;
+import tessera.server.policy.PolicyInForce;
 
 /** Routes each request of the HTTP API to its handler. */
 public final class HttpRoutes {
@@ -126,7 +130,7 @@ public final class HttpRoutes {
           new Route(GET, "/v1/replicas/([^/]*)", RequestKind.SAMPLE, Exchange::sample),
           new Route(GET, "/v1/edit-times", RequestKind.EDIT_TIMES, Exchange::editTimes),
           new Route(GET, "/v1/secrets", Exchange::secrets),
-          new Route(GET, "/v1/policy", Exchange::policy),
+          new Route(GET, "/v1/policy", RequestKind.POLICY, Exchange::policy),
           new Route(GET, "/v1/servers/([^/]*)/relay", RequestKind.RELAY, Exchange::relay),
           new Route(GET, "/v1/audit", RequestKind.AUDIT, Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
@@ -703,8 +707,21 @@ public final class HttpRoutes {
 
     void policy() {
       bearer().requireAdmin("ask which policy this server holds");
-      message();
-      respond(HttpResponses.ok(securityConfig.policy()::describe));
+      long timeoutMillis = RequestValidator.timeoutMillis(message());
+      PolicyInForce held = securityConfig.policy();
+      List<Quota> quotas = held.get().quotas();
+      if (!flag("usage") || quotas.isEmpty()) {
+        respond(HttpResponses.ok(held::describe));
+        return;
+      }
+      var question = new CatalogRequest.SumHeads(quotas.stream().map(Quota::boards).toList(), "");
+      Consumer<Reply> show =
+          reply ->
+              respond(
+                  reply.answer() instanceof CatalogAnswer.Sums found
+                      ? HttpResponses.ok(json -> held.describe(json, quotas, found))
+                      : HttpResponses.of(reply));
+      charged(charge -> bridge.submit(question, timeoutMillis, charge, show));
     }
 
     void relay() {

@@ -36,6 +36,7 @@ public enum RequestKind {
   ARCHIVAL("", "copies bases cluster server"),
   AUDIT("", "from cluster server"),
   EDIT_TIMES("", "minutes cluster server"),
+  POLICY("", "usage"),
   RELAY("", "path"),
   REPLICAS("", "cluster server"),
   SAMPLE("", "at cluster server"),

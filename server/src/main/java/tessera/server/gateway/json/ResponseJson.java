@@ -62,7 +62,7 @@ public final class ResponseJson {
         case UNAUTHORIZED, REVOKED -> HttpResponseStatus.UNAUTHORIZED;
         case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
         case NO_SUCH_BOARD, NO_SUCH_SERVER -> HttpResponseStatus.NOT_FOUND;
-        case CONFLICT, NOT_POSSIBLE -> HttpResponseStatus.CONFLICT;
+        case CONFLICT, NOT_POSSIBLE, OVER_QUOTA -> HttpResponseStatus.CONFLICT;
         case APP_FAILED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
         case GONE -> HttpResponseStatus.GONE;
         case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
