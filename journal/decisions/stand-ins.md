@@ -47,6 +47,8 @@ Nine servers, 225 boards and the load generator shared three cores of a busy mac
 | Longest wait while the zone is lost | 0.46 s | 2.7 s, while the three cores made the stand-ins |
 | `remove` of the zone, until full strength | 9 s | 8 s |
 
+With `./tessera simulate fleet --servers 99 --stand-ins`, 1,910 stand-ins were in place 18.3 s after the zone was lost, of which 16 s pass before the first is chosen. Work takes no time in that simulation, and the load had stopped.
+
 In a model of the directory alone, 800 servers with 20,000 boards took over 15,000 stand-ins and gave them back. With the making of the boards, that took 6 s of one core (`StandInPlannerTest`).
 
 ## What went wrong on the way

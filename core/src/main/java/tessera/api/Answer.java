@@ -27,6 +27,7 @@ public sealed interface Answer
         Answer.Listing,
         Answer.Batch,
         Answer.Lacking,
+        Answer.PackedEdits,
         CatalogAnswer,
         Report {
   /** Returns this answer as the API shows it. */
@@ -292,6 +293,20 @@ public sealed interface Answer
 
     public Past withSha256() {
       return new Past(board, app, seq, hash, timeMillis, stateJson, StateDigest.of(stateJson));
+    }
+  }
+
+  /**
+   * Consecutive edits as the archive stores them, with their bases, for a {@link
+   * Request.HistoryCopy}.
+   *
+   * @param lineage a number that every accepted loss changes, as it changes the edits' places
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record PackedEdits(long lineage, int count, byte[] parcel) implements Answer {
+    @Override
+    public Answer forClients() {
+      return notForClients();
     }
   }
 

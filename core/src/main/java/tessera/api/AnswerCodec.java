@@ -41,7 +41,8 @@ public final class AnswerCodec {
     PAST,
     CATALOG,
     FOUND_WITH_FACTS,
-    CUT_WITH_FACTS
+    CUT_WITH_FACTS,
+    PACKED_EDITS
   }
 
   private AnswerCodec() {}
@@ -87,6 +88,9 @@ public final class AnswerCodec {
       out.choice(Kind.PAST).string(past.board()).string(past.app()).number(past.seq());
       EventCodec.writeHash(past.hash(), out);
       out.number(past.timeMillis()).bytes(past.stateJson());
+    } else if (answer instanceof Answer.PackedEdits packed) {
+      out.choice(Kind.PACKED_EDITS).number(packed.lineage()).number(packed.count());
+      out.bytes(packed.parcel());
     } else if (answer instanceof Answer.Lacking lacking) {
       out.choice(lacking.isExpired() ? Kind.EXPIRED_HISTORY : Kind.LACKING);
       out.number(lacking.lastOrdinal()).flag(lacking.isGone());
@@ -184,6 +188,7 @@ public final class AnswerCodec {
               in.bytes());
       case UNTIMED_EDITS -> new Answer.Edits(in.list(EventCodec::readUntimedEdit));
       case EXPIRED_HISTORY -> new Answer.Lacking(in.number(), in.flag(), true);
+      case PACKED_EDITS -> new Answer.PackedEdits(in.number(), in.int31(), in.bytes());
       case LACKING -> new Answer.Lacking(in.number(), in.flag());
       case REDO_POINT -> throw new MalformedException("an answer to a redo");
       case CREATED -> new Answer.Created(in.flag());

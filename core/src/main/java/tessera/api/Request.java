@@ -268,8 +268,14 @@ public sealed interface Request
   /**
    * A page that one replica asks of another, which serves it even while it is leaving. An empty
    * page means that the other is still copying the history itself.
+   *
+   * @param isPacked from format 13 on, whether the edits should come as {@link Answer.PackedEdits}
    */
-  record HistoryCopy(int era, History page) implements Request {}
+  record HistoryCopy(int era, History page, boolean isPacked) implements Request {
+    public HistoryCopy(int era, History page) {
+      this(era, page, false);
+    }
+  }
 
   /**
    * Asks for how many days a board's history is kept, and first sets that unless it is 0.

@@ -38,7 +38,8 @@ public final class RequestCodec {
     EDIT_SENT_IN,
     PAST,
     EDIT_IF_SEQ,
-    CATALOG
+    CATALOG,
+    PACKED_HISTORY_COPY
   }
 
   private RequestCodec() {}
@@ -81,7 +82,8 @@ public final class RequestCodec {
     } else if (request instanceof Request.History history) {
       writeHistory(history, out.choice(Kind.HISTORY));
     } else if (request instanceof Request.HistoryCopy copy) {
-      writeHistory(copy.page(), out.choice(Kind.HISTORY_COPY).number(copy.era()));
+      out.choice(copy.isPacked() ? Kind.PACKED_HISTORY_COPY : Kind.HISTORY_COPY);
+      writeHistory(copy.page(), out.number(copy.era()));
     } else if (request instanceof Request.Retention setting && setting.requireAt() != null) {
       out.choice(Kind.REQUIRE_AT).string(setting.board()).flag(setting.requireAt());
     } else if (request instanceof Request.Retention retention) {
@@ -148,7 +150,8 @@ public final class RequestCodec {
       case READ -> new Request.Read(in.string(), readSeq(in));
       case BARRIER -> new Request.Barrier(in.string());
       case HISTORY -> readHistory(in);
-      case HISTORY_COPY -> new Request.HistoryCopy(in.int31(), readHistory(in));
+      case HISTORY_COPY, PACKED_HISTORY_COPY ->
+          new Request.HistoryCopy(in.int31(), readHistory(in), kind == Kind.PACKED_HISTORY_COPY);
       case RETENTION -> new Request.Retention(in.string(), in.int31(), in.flag());
       case CREATE_BOARD, CREATE_RETAINING ->
           new Request.CreateBoard(

@@ -1,5 +1,8 @@
 package tessera.archive;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
+import tessera.base.MalformedException;
 import tessera.base.Metrics;
 import tessera.log.Ledger;
 import tessera.log.Log;
@@ -39,7 +43,12 @@ public final class Archive {
   /** A batch for which somebody waits is written this many times sooner than others. */
   private static final int HURRY_FACTOR = 100;
 
+  /** Copies may use this much of the time in which none was made. */
+  private static final long COPY_BURST_NANOS = MILLISECONDS.toNanos(100);
+
   private final ArchiveSettings settings;
+  private final Clock clock;
+  private final Counter copiedBytes;
   private final Log log;
   private final RandomGenerator random;
   private final PackStore store;
@@ -58,6 +67,7 @@ public final class Archive {
 
   private @Nullable Batch foundAgain;
   private long openBatch;
+  private long nextCopyNanos = Long.MIN_VALUE;
   private int imports;
   private boolean hasStarted;
   private boolean isWriting;
@@ -75,6 +85,10 @@ public final class Archive {
       Metrics metrics) {
     this.settings = settings;
     this.log = log;
+    this.clock = clock;
+    this.copiedBytes =
+        metrics.counter(
+            "history_copied_bytes_total", "History that was fetched from other servers.");
     this.random = random;
     this.room = room;
     this.record = new LaneRecord(log);
@@ -148,6 +162,55 @@ public final class Archive {
     } else {
       action.run();
     }
+  }
+
+  /** Returns how much of what it fetches from peers may be under way, before compression. */
+  public int copyWindowBytes() {
+    return settings.bufferBytes();
+  }
+
+  /**
+   * Works like {@link #afterRoom} for one who has just fetched so many bytes from a peer. It also
+   * waits for the rate of such copies, and for the merges, or small packs would gather without end.
+   */
+  public void afterCopyRoom(long fetchedBytes, Runnable action) {
+    copiedBytes.add(fetchedBytes);
+    long nowNanos = clock.nanos();
+    nextCopyNanos =
+        Math.max(nextCopyNanos, nowNanos - COPY_BURST_NANOS)
+            + SECONDS.toNanos(1) * fetchedBytes / settings.copyBytesPerSecond();
+    if (nextCopyNanos > nowNanos) {
+      clock.timer(() -> afterMerges(action)).setAfter(nextCopyNanos - nowNanos);
+    } else {
+      afterMerges(action);
+    }
+  }
+
+  private void afterMerges(Runnable action) {
+    if (upkeep.isBehind()) {
+      clock.timer(() -> afterMerges(action)).setAfter(COPY_BURST_NANOS);
+    } else {
+      afterRoom(action);
+    }
+  }
+
+  /** Compresses consecutive entries, of which there is at least one, on the folder's thread. */
+  public void pack(List<Entry> entries, Consumer<byte[]> done) {
+    store.submit(() -> Parcel.pack(entries, store.codec()), done, unused -> {});
+  }
+
+  /** Undoes a peer's {@link #pack}. It gives no entry unless the parcel has just these. */
+  public void unpack(byte[] parcel, long after, int count, Consumer<List<Entry>> done) {
+    store.submit(
+        () -> {
+          try {
+            return Parcel.unpack(parcel, after, count, store.codec());
+          } catch (MalformedException e) {
+            throw new IOException(e);
+          }
+        },
+        done,
+        unused -> done.accept(List.of()));
   }
 
   /** Runs the action, possibly at once, when all entries so far are in synced packs. */

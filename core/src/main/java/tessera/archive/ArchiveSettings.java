@@ -15,6 +15,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param flushNanos the longest that a new entry waits to be written
  * @param upkeepNanos the time between two looks at the room on the disk
  * @param surveyNanos the time between two searches for entries that have expired or are missing
+ * @param copyBytesPerSecond how fast entries may be fetched from other servers, as they travel
  */
 public record ArchiveSettings(
     int bufferBytes,
@@ -24,9 +25,15 @@ public record ArchiveSettings(
     int fanIn,
     long flushNanos,
     long upkeepNanos,
-    long surveyNanos) {
+    long surveyNanos,
+    long copyBytesPerSecond) {
+  public static final long DEFAULT_COPY_BYTES_PER_SECOND = 50_000_000;
 
   public static ArchiveSettings forHeap(long heapBytes) {
+    return forHeap(heapBytes, DEFAULT_COPY_BYTES_PER_SECOND);
+  }
+
+  public static ArchiveSettings forHeap(long heapBytes, long copyBytesPerSecond) {
     return new ArchiveSettings(
         (int) Math.min(heapBytes / 128, 8 << 20),
         Math.min(heapBytes / 16, 256 << 20),
@@ -35,7 +42,8 @@ public record ArchiveSettings(
         32,
         SECONDS.toNanos(10),
         SECONDS.toNanos(5),
-        HOURS.toNanos(1));
+        HOURS.toNanos(1),
+        copyBytesPerSecond);
   }
 
   /** Returns how much of the disk must be free for a new pack, and a new segment of the log. */
@@ -53,6 +61,7 @@ public record ArchiveSettings(
         4,
         SECONDS.toNanos(1),
         SECONDS.toNanos(2),
-        SECONDS.toNanos(20));
+        SECONDS.toNanos(20),
+        DEFAULT_COPY_BYTES_PER_SECOND);
   }
 }

@@ -3,8 +3,10 @@ package tessera.archive;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -63,6 +65,7 @@ final class Pack {
 
   private static final Logger LOG = LoggerFactory.getLogger(Pack.class);
   private static final long UNKNOWN_SIZE = -1;
+  private static final int MAX_VACANCIES = 16;
 
   /** Stands for the file itself among the unreadable blocks. */
   private static final Block INODE = new Block(0, 0);
@@ -74,6 +77,12 @@ final class Pack {
 
   /** The blocks whose latest read has failed. */
   private final Set<Block> unreadable = new LinkedHashSet<>();
+
+  /**
+   * For the streams that were last looked for in vain, ordinals that this pack does not have. A
+   * reader of old entries would otherwise read the index of every later pack for each of its pages.
+   */
+  private final Map<Long, Ranges.Range> vacancies = new LinkedHashMap<>();
 
   private long bytes;
   private boolean hasReadabilityChanged;
@@ -155,6 +164,10 @@ final class Pack {
 
   /** Returns the stream's runs that overlap the range, in ascending order. */
   List<Run> runsOf(long stream, long after, long last) throws IOException {
+    Ranges.Range known = vacancies.get(stream);
+    if (known != null && known.after() <= after && last <= known.last()) {
+      return List.of();
+    }
     List<Page> all = pages();
     int first = 0;
     for (int beyond = all.size(); beyond - first > 1; ) {
@@ -166,14 +179,32 @@ final class Pack {
       }
     }
     var found = new ArrayList<Run>();
-    for (int i = first; i < all.size() && !all.get(i).beginsBeyond(stream, last); i++) {
-      for (Run run : runsOn(all.get(i))) {
-        if (run.stream() == stream && run.after() < last && run.last() > after) {
-          found.add(run);
+    long vacantThrough = Long.MAX_VALUE;
+    int next = first;
+    for (; next < all.size() && !all.get(next).beginsBeyond(stream, last); next++) {
+      for (Run run : runsOn(all.get(next))) {
+        if (run.stream() == stream && run.last() > after) {
+          vacantThrough = Math.min(vacantThrough, run.after());
+          if (run.after() < last) {
+            found.add(run);
+          }
         }
       }
     }
+    if (next < all.size() && all.get(next).stream() == stream) {
+      vacantThrough = Math.min(vacantThrough, all.get(next).after());
+    }
+    if (vacantThrough > after && !isDamaged) {
+      noteVacancy(stream, new Ranges.Range(after, vacantThrough));
+    }
     return found;
+  }
+
+  private void noteVacancy(long stream, Ranges.Range ordinals) {
+    vacancies.put(stream, ordinals);
+    if (vacancies.size() > MAX_VACANCIES) {
+      vacancies.remove(vacancies.keySet().iterator().next());
+    }
   }
 
   /** Returns a reader of runs, which decompresses a block once for the runs that share it. */

@@ -170,6 +170,11 @@ final class PackStore {
     return readabilityChanges;
   }
 
+  /** Only a job may use it. */
+  BlockCodec codec() {
+    return codec;
+  }
+
   ArchiveFolder folder() {
     return folder;
   }

@@ -36,13 +36,18 @@ record Run(
   }
 
   List<Entry> entriesIn(Encoder content) {
-    var entries = new ArrayList<Entry>(Math.min(count, content.size()));
     var in = new Decoder(content.buffer(), start, content.size() - start);
+    return entriesIn(in, content.buffer(), after, count);
+  }
+
+  /** Reads entries that share the decoder's array. */
+  static List<Entry> entriesIn(Decoder in, byte[] array, long after, int count) {
+    var entries = new ArrayList<Entry>(Math.min(count, in.remaining()));
     long millis = 0;
     for (int i = 0; i < count; i++) {
       millis += in.number();
       int length = in.skipBytes();
-      entries.add(new Entry(after + 1 + i, millis, content.buffer(), in.offset() - length, length));
+      entries.add(new Entry(after + 1 + i, millis, array, in.offset() - length, length));
     }
     return entries;
   }

@@ -57,6 +57,7 @@ final class Upkeep {
   private long readabilityChanges;
   private long unreadablePacks;
   private boolean isBusy;
+  private boolean isMerging;
   private long packsDuringMerge;
   private long surveyDueNanos;
   private long scrubDueNanos;
@@ -123,6 +124,11 @@ final class Upkeep {
     return unreadablePacks == 0;
   }
 
+  /** Returns whether packs are written faster than they are merged. */
+  boolean isBehind() {
+    return isMerging && packsDuringMerge >= settings.fanIn();
+  }
+
   void onErased(long stream) {
     erased.add(stream);
   }
@@ -172,6 +178,7 @@ final class Upkeep {
 
   private void choose(Look look, boolean maySurvey) {
     noteAges.run();
+    isMerging = false;
     room = look.room;
     bytes = look.bytes;
     fullPercent = look.fullPercent;
@@ -191,6 +198,7 @@ final class Upkeep {
     if (maySurvey && (room.isShort() || clock.nanos() >= surveyDueNanos)) {
       survey(look.lastBatch);
     } else if (look.merge.isPresent()) {
+      isMerging = true;
       packsDuringMerge = 0;
       run(look.merge.get(), this::restInMergeNanos, () -> look(true));
     } else if (scrub != null && clock.nanos() >= scrubDueNanos) {
@@ -281,6 +289,7 @@ final class Upkeep {
 
   private void rest() {
     isBusy = false;
+    isMerging = false;
     timer.setAfter(settings.upkeepNanos());
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,7 @@ import tessera.api.Answer;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.archive.Archive;
+import tessera.archive.Entry;
 import tessera.archive.Ranges;
 import tessera.base.Counter;
 import tessera.base.Metrics;
@@ -40,6 +42,8 @@ import tessera.runtime.Clock;
  * is passed over only if they have expired, or more members than are silent have discarded them.
  *
  * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
+ * While pages do arrive, a copy also asks all peers for the pages that follow. Only the answers for
+ * the first page decide anything: one that was asked for ahead and has not come is asked for again.
  */
 public final class HistoryCopier {
   /** Sends a request to one replica, and answers exactly once. */
@@ -71,7 +75,18 @@ public final class HistoryCopier {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
   private static final int MAX_BOARDS_AT_ONCE = 4;
   private static final int MAX_GAPS_SHOWN = 16;
-  private static final int MAX_PAGE_EDITS = 1_024;
+  private static final int FIRST_PAGE_EDITS = 32;
+
+  /** What a page should have before compression. Its arrays then stay small for the collector. */
+  private static final int PAGE_BYTES = 320 << 10;
+
+  /** The pages that all copies have under way, with the smallest heap and with a large one. */
+  private static final int FEWEST_PAGES = 12;
+
+  private static final int MOST_PAGES = 24;
+
+  /** After a round that takes longer, fewer pages are asked for. More would only queue. */
+  private static final long ROUND_NANOS = SECONDS.toNanos(1);
 
   /** This is long, so that a slow link is not asked twice. A failed peer ends the wait sooner. */
   static final long PAGE_NANOS = MINUTES.toNanos(2);
@@ -202,7 +217,11 @@ public final class HistoryCopier {
     /** In the order in which they are asked. */
     private final List<ServerId> peers = new ArrayList<>();
 
-    private int pageEdits = MAX_PAGE_EDITS;
+    private int pageEdits = FIRST_PAGE_EDITS;
+
+    /** This doubles with each round in which every page arrives. */
+    private int pagesAtOnce = 1;
+
     private int failures;
     private final Clock.Timer rest = clock.timer(this::beginPass);
     private boolean isResting;
@@ -286,10 +305,9 @@ public final class HistoryCopier {
       reported = history.gaps();
     }
 
-    private void onCopied() {
+    private void onCopied(long fetchedBytes) {
       failures = 0;
-      pageEdits = Math.min(2 * pageEdits, MAX_PAGE_EDITS);
-      archive.afterRoom(this::resume);
+      archive.afterCopyRoom(fetchedBytes, this::resume);
     }
 
     private void skipThrough(long ordinal) {
@@ -310,7 +328,7 @@ public final class HistoryCopier {
             if (!isCurrent()) {
               return;
             } else if (outcome == HistoryPage.Outcome.FOUND) {
-              onCopied();
+              onCopied(0);
             } else {
               askPeers(range);
             }
@@ -326,10 +344,22 @@ public final class HistoryCopier {
           peers.add(server.equals(board.group().sequencer()) ? peers.size() : 0, server);
         }
       }
-      int count = (int) Math.min(pageEdits, range.last() - range.after());
-      var page =
-          new Request.History(board.name(), board.jumps().seqOf(range.after() + 1) - 1, count);
-      new Inquiry(new Request.HistoryCopy(board.group().roster().era(), page), range).askNext();
+      new Inquiry(requestFor(range.after(), range.last()), range).begin();
+    }
+
+    private Request.HistoryCopy requestFor(long after, long last) {
+      int count = (int) Math.min(pageEdits, last - after);
+      var page = new Request.History(board.name(), board.jumps().seqOf(after + 1) - 1, count);
+      return new Request.HistoryCopy(board.group().roster().era(), page, history.mayCopyPacked());
+    }
+
+    private int mostPagesAtOnce() {
+      int fitting = archive.copyWindowBytes() / PAGE_BYTES;
+      return Math.max(FEWEST_PAGES, Math.min(fitting, MOST_PAGES)) / running;
+    }
+
+    private boolean mayTake() {
+      return equals(unfinished.get(board.group().id())) && board.canAnswer();
     }
 
     /** Returns false, and ends this attempt, if the replica was erased or its state is in doubt. */
@@ -349,6 +379,7 @@ public final class HistoryCopier {
       restFor(RETRY_NANOS << Math.min(failures, doublings));
       failures = Math.min(failures + 1, doublings);
       pageEdits = Math.max(pageEdits / 4, 1);
+      pagesAtOnce = 1;
     }
 
     private void restFor(long nanos) {
@@ -371,6 +402,10 @@ public final class HistoryCopier {
       private int silent = plan.hasAbsentee(board.group()) ? 1 : 0;
       private int discarders;
       private boolean isExpired;
+      private final long beganNanos = clock.nanos();
+      private int awaited;
+      private long fetchedBytes;
+      private Runnable ending = () -> {};
 
       Inquiry(Request.HistoryCopy request, Ranges.Range range) {
         this.request = request;
@@ -378,10 +413,94 @@ public final class HistoryCopier {
         this.lackingThrough = range.last();
       }
 
-      void askNext() {
+      void begin() {
+        Group group = board.group();
+        List<ServerId> donors =
+            peers.stream()
+                .filter(it -> group.isWorkingAt(it) && !group.holdersOfLeavers().contains(it))
+                .toList();
+        int pages = donors.isEmpty() ? 1 : Math.min(pagesAtOnce, mostPagesAtOnce());
+        long last = lackingThrough;
+        int step = pageEdits;
+        pagesAtOnce = 2 * pages;
+        awaited = 2; // An answer may come at once, and must not end the round.
+        askNext();
+        for (int page = 1; page < pages && after + (long) page * step < last; page++) {
+          long ahead = after + (long) page * step;
+          awaited++;
+          fetch(
+              donors.get(page % donors.size()),
+              requestFor(ahead, last),
+              ahead,
+              (unused, entries) -> onAhead(entries));
+        }
+        onPageOver();
+      }
+
+      private void fetch(
+          ServerId peer,
+          Request.HistoryCopy page,
+          long from,
+          BiConsumer<Answer, List<Entry>> done) {
+        sender.send(
+            peer,
+            board.group().id(),
+            page,
+            clock.nanos() + PAGE_NANOS,
+            answer ->
+                history.entriesIn(
+                    answer,
+                    from,
+                    entries -> {
+                      if (!entries.isEmpty() && mayTake()) {
+                        take(answer, entries);
+                      }
+                      done.accept(answer, entries);
+                    }));
+      }
+
+      private void take(Answer answer, List<Entry> entries) {
+        history.addCopies(entries);
+        long bytes = entries.stream().mapToLong(Entry::length).sum();
+        fetchedBytes +=
+            answer instanceof Answer.PackedEdits packed ? packed.parcel().length : bytes;
+        long fitting = (long) PAGE_BYTES * entries.size() / Math.max(1, bytes);
+        pageEdits =
+            (int) Math.max(1, Math.min(Math.min(fitting, 2L * pageEdits), HistoryPage.MAX_EDITS));
+      }
+
+      private void onAhead(List<Entry> entries) {
+        pagesAtOnce = entries.isEmpty() ? 1 : pagesAtOnce;
+        onPageOver();
+      }
+
+      /** Goes on in this way when the pages that were asked for ahead are in too. */
+      private void end(Runnable next) {
+        ending = next;
+        onPageOver();
+      }
+
+      private void onPageOver() {
+        if (--awaited == 0 && isCurrent()) {
+          if (clock.nanos() - beganNanos > ROUND_NANOS) {
+            pagesAtOnce = Math.max(1, pagesAtOnce / 4);
+          }
+          ending.run();
+        }
+      }
+
+      private void askNext() {
         if (asked < peers.size()) {
-          long deadlineNanos = clock.nanos() + PAGE_NANOS;
-          sender.send(peers.get(asked), board.group().id(), request, deadlineNanos, this::onAnswer);
+          fetch(peers.get(asked), request, after, this::onAnswer);
+        } else {
+          end(this::onAllAsked);
+        }
+      }
+
+      private void onAllAsked() {
+        pagesAtOnce = 1;
+        if (fetchedBytes > 0) {
+          onCopied(fetchedBytes); // Later pages have arrived, so the lack may be a smaller one.
         } else if (silent > 0 && discarders <= silent && !isExpired) {
           skipThrough(lackingThrough);
         } else {
@@ -394,7 +513,7 @@ public final class HistoryCopier {
           return;
         }
         if (outcome == HistoryPage.Outcome.FOUND) {
-          onCopied();
+          onCopied(0);
           return;
         } else if (outcome == HistoryPage.Outcome.MISSING
             && isExpired
@@ -406,14 +525,13 @@ public final class HistoryCopier {
         skipThrough(lackingThrough);
       }
 
-      private void onAnswer(Answer answer) {
-        if (!isCurrent()) {
+      private void onAnswer(Answer answer, List<Entry> entries) {
+        if (!mayTake()) {
+          end(() -> onCopied(fetchedBytes));
           return;
-        }
-        if (answer instanceof Answer.Edits edits && !edits.events().isEmpty()) {
+        } else if (!entries.isEmpty()) {
           peers.add(0, peers.remove(asked));
-          history.addCopies(edits);
-          onCopied();
+          end(() -> onCopied(fetchedBytes));
           return;
         }
         if (answer instanceof Answer.Lacking lacking && lacking.lastOrdinal() > after) {

@@ -36,7 +36,12 @@ final class ReadHandler {
     /** It yields to all others. */
     FEED,
     BACKUP,
-    PEER
+    PEER,
+    COPIER;
+
+    boolean isPeer() {
+      return this == PEER || this == COPIER;
+    }
   }
 
   private final Board board;
@@ -187,8 +192,8 @@ final class ReadHandler {
     history(request, Reader.CLIENT, answer);
   }
 
-  void shareHistory(Request.History request, Consumer<Answer> answer) {
-    history(request, Reader.PEER, answer);
+  void shareHistory(Request.HistoryCopy request, Consumer<Answer> answer) {
+    history(request.page(), request.isPacked() ? Reader.COPIER : Reader.PEER, answer);
   }
 
   void historyForFeed(Request.History request, Consumer<Answer> answer) {
@@ -224,7 +229,7 @@ final class ReadHandler {
       finish(id, Answer.Invalid.inGap(history.jumps().lastSeqUpTo(after)));
     } else if (!canAnswer || (count <= 0 && !current)) {
       finish(id, board.refusal());
-    } else if (request.after() > board.seq() && reader != Reader.PEER) {
+    } else if (request.after() > board.seq() && !reader.isPeer()) {
       finish(id, Answer.Invalid.aheadOf(board.seq()));
     } else if (count <= 0) {
       finish(id, new Answer.Edits(List.of()));
@@ -237,6 +242,7 @@ final class ReadHandler {
           after,
           count,
           reader == Reader.FEED,
+          reader == Reader.COPIER,
           () -> {
             if (clock.nanos() > deadlineNanos) {
               refusePage(id);
@@ -254,17 +260,20 @@ final class ReadHandler {
 
   private Answer answerOf(
       HistoryPage page, Request.History request, long after, Reader reader, boolean current) {
+    if (page.packed() != null) {
+      return page.packed();
+    }
     return switch (page.outcome()) {
       case FOUND ->
           reader == Reader.CLIENT || reader == Reader.FEED
               ? new Answer.Edits(page.events(), Map.of(), nextAfter(page, current))
               : new Answer.Edits(page.events(), page.bases(), Answer.Edits.END);
       case GONE ->
-          reader == Reader.PEER
+          reader.isPeer()
               ? history.lackAfter(after)
               : history.gapAfter(request.after(), history.jumps().ordinalOf(board.seq()));
       case MISSING ->
-          reader == Reader.PEER && !history.hasSparedAfter(history.jumps().ordinalOf(after))
+          reader.isPeer() && !history.hasSparedAfter(history.jumps().ordinalOf(after))
               ? history.lackAfter(after)
               : BoardRefusals.stillCopying();
       case UNREADABLE -> BoardRefusals.overloaded("this server cannot read the history just now");

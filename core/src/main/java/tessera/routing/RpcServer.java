@@ -151,7 +151,8 @@ final class RpcServer {
     var response = new RpcMessage.Response(call, reply);
     if (!(reply.answer() instanceof CatalogAnswer
         || reply.answer() instanceof Answer.Found
-        || reply.answer() instanceof Answer.Edits)) {
+        || reply.answer() instanceof Answer.Edits
+        || reply.answer() instanceof Answer.PackedEdits)) {
       rpcStreams.offer(peer, RpcStreams.CALLS, response);
     } else if ((isStep
             ? rpcStreams.offerForCut(peer, response)

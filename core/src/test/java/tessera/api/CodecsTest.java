@@ -169,6 +169,7 @@ class CodecsTest {
             new Request.Barrier("north"),
             new Request.History("north", 4, 100),
             new Request.Retention("north", 30, true),
+            new Request.HistoryCopy(2, new Request.History("north", 4, 100), true),
             new Request.HistoryCopy(2, new Request.History("north", 4, 100)),
             new Request.CreateBoard("north", "berth-plan", 5, "rotterdam", SERVERS, JSON),
             new Request.FoundCluster(),
@@ -326,6 +327,7 @@ class CodecsTest {
             new Answer.Reached(9),
             new Answer.Edits(List.of(EDIT)),
             new Answer.Lacking(40, true),
+            new Answer.PackedEdits(7, 2, new byte[] {1, 2, 3}),
             new Answer.Created(true),
             new Answer.Watching(),
             new Answer.Marked(

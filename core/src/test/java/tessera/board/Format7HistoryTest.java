@@ -154,7 +154,7 @@ class Format7HistoryTest {
 
     assertThat(brief(replica.ask(new Request.History("north", 0, 1)))).isEqualTo("overloaded");
     assertThat(replica.board.editHistory().nextToCopy(0, EDITS)).isNotNull();
-    replica.board.editHistory().addCopies(ofPeer);
+    replica.board.editHistory().entriesIn(ofPeer, 0, replica.board.editHistory()::addCopies);
     runFor(15);
 
     assertThat(replica.board.needsLoggedMessages()).isFalse();

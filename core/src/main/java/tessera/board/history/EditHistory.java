@@ -412,19 +412,43 @@ public final class EditHistory {
     return wanted.isEmpty() || isImportFirst ? null : wanted.ranges().get(0);
   }
 
+  public boolean mayCopyPacked() {
+    return store.log().format() >= Formats.PACKED_HISTORY;
+  }
+
+  /**
+   * Gives the entries in a peer's answer to a request for those after an ordinal, or none. The
+   * callback may run within this call.
+   */
+  public void entriesIn(Answer answer, long after, Consumer<List<Entry>> done) {
+    if (answer instanceof Answer.PackedEdits packed) {
+      store
+          .archive()
+          .unpack(
+              packed.parcel(),
+              after,
+              packed.count(),
+              entries -> done.accept(packed.lineage() == lineage() ? entries : List.of()));
+    } else if (answer instanceof Answer.Edits page) {
+      done.accept(
+          page.events().stream()
+              .map(
+                  it ->
+                      ArchivedEdit.toEntry(
+                          jumps.ordinalOf(it.seq()), it, page.bases().get(it.seq())))
+              .toList());
+    } else {
+      done.accept(List.of());
+    }
+  }
+
   /** Adds consecutive edits that a peer has sent, of which there is at least one. */
-  public void addCopies(Answer.Edits page) {
-    List<Event.Edit> events = page.events();
-    long first = jumps.ordinalOf(events.get(0).seq());
+  public void addCopies(List<Entry> entries) {
+    long first = entries.get(0).ordinal();
     if (lost().contains(first)) {
       stream.unmarkLostAfter(first - 1); // The peer's files are back, and may have the rest too.
     }
-    stream.supply(
-        events.stream()
-            .map(
-                it ->
-                    ArchivedEdit.toEntry(jumps.ordinalOf(it.seq()), it, page.bases().get(it.seq())))
-            .toList());
+    stream.supply(entries);
   }
 
   /** Returns the {@link #lost} ordinals that no member has discarded for their age or for room. */
@@ -517,19 +541,24 @@ public final class EditHistory {
    */
   public Runnable read(
       String board, long after, long count, BooleanSupplier isWanted, Consumer<HistoryPage> done) {
-    return read(board, after, count, false, isWanted, done);
+    return read(board, after, count, false, false, isWanted, done);
   }
 
-  /** Works like the other form. A read that yields waits while any other does. */
+  /**
+   * Works like the other form. A read that yields waits while any other does, and one that is
+   * packed gives {@link HistoryPage#packed}.
+   */
   public Runnable read(
       String board,
       long after,
       long count,
       boolean yields,
+      boolean isPacked,
       BooleanSupplier isWanted,
       Consumer<HistoryPage> done) {
     var read =
-        new PageRead(board, after, (int) Math.min(count, HistoryPage.MAX_EDITS), isWanted, done);
+        new PageRead(
+            board, after, (int) Math.min(count, HistoryPage.MAX_EDITS), isPacked, isWanted, done);
     if (yields) {
       budget().addLast(read);
     } else {
@@ -595,6 +624,7 @@ public final class EditHistory {
     private final long afterSeq;
     private final long after;
     private final EntryPage page;
+    private final boolean isPacked;
     private final BooleanSupplier isWanted;
     private final Consumer<HistoryPage> done;
     private final long askedLineage = lineage();
@@ -603,12 +633,14 @@ public final class EditHistory {
         String board,
         long afterSeq,
         int count,
+        boolean isPacked,
         BooleanSupplier isWanted,
         Consumer<HistoryPage> done) {
       this.board = board;
       this.afterSeq = afterSeq;
       this.after = jumps.ordinalOf(afterSeq);
       this.page = new EntryPage(after, after + count, HistoryPage.MAX_BYTES);
+      this.isPacked = isPacked;
       this.isWanted = isWanted;
       this.done = done;
     }
@@ -632,6 +664,8 @@ public final class EditHistory {
         finish(HistoryPage.empty(Outcome.UNREADABLE)); // The edits may have other numbers now.
       } else if (entries.isEmpty()) {
         finish(HistoryPage.empty(lackOf(after + 1)));
+      } else if (isPacked) {
+        store.archive().pack(entries, this::onPacked);
       } else {
         List<Event.Edit> events =
             entries.stream()
@@ -642,8 +676,13 @@ public final class EditHistory {
                 .filter(ArchivedEdit::hasBase)
                 .collect(
                     Collectors.toMap(it -> afterSeq + it.ordinal() - after, ArchivedEdit::baseOf));
-        finish(new HistoryPage(events, bases, Outcome.FOUND));
+        finish(new HistoryPage(events, bases, Outcome.FOUND, null));
       }
+    }
+
+    private void onPacked(byte[] parcel) {
+      var packed = new Answer.PackedEdits(askedLineage, page.entries().size(), parcel);
+      finish(new HistoryPage(List.of(), Map.of(), Outcome.FOUND, packed));
     }
 
     private void finish(HistoryPage page) {

@@ -178,6 +178,9 @@ public final class Formats {
   /** A board takes a stand-in for a member that is away, and that member keeps its history. */
   public static final int STAND_INS = 13;
 
+  /** A replica can ask a peer for a page of history as one compressed block. */
+  public static final int PACKED_HISTORY = 13;
+
   /** The last format in which a log's records did not name their format. */
   public static final int LAST_UNVERSIONED = 10;
 

@@ -27,6 +27,7 @@ public final class ArchiveDisk {
   private final Path data;
   private final List<GuardedFolder> files;
   private final double share;
+  private final long copyBytesPerSecond;
   private final int lanes;
   private final List<SharedRoom> room;
   private final AtomicInteger joined = new AtomicInteger();
@@ -35,8 +36,10 @@ public final class ArchiveDisk {
    * Holds the files of all lanes open from now on, since the logs may take long to recover.
    *
    * @param share the part of the file system's size that all archives together may have
+   * @param copyBytesPerSecond how fast all of them together may fetch history from other servers
    */
-  public ArchiveDisk(Path data, double share, int lanes) {
+  public ArchiveDisk(Path data, double share, long copyBytesPerSecond, int lanes) {
+    this.copyBytesPerSecond = copyBytesPerSecond;
     this.data = data;
     this.files =
         IntStream.range(0, lanes)
@@ -59,7 +62,8 @@ public final class ArchiveDisk {
     return new Archive(
         new ArchiveFiles(folder, files.get(lane), share, protocolThread),
         room.get(joined.getAndIncrement()),
-        ArchiveSettings.forHeap(Runtime.getRuntime().maxMemory() / lanes),
+        ArchiveSettings.forHeap(
+            Runtime.getRuntime().maxMemory() / lanes, copyBytesPerSecond / lanes),
         stack.log(),
         stack.clock(),
         stack.random(),

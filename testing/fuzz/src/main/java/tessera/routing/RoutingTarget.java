@@ -69,6 +69,7 @@ public final class RoutingTarget implements Target {
             new Answer.Confirmed(Map.of("b", 1L)),
             new Answer.Edits(List.of(edit)),
             new Answer.Lacking(40, true),
+            new Answer.PackedEdits(0, 1, new byte[8]),
             new Answer.Cut(List.of(snapshot)),
             new Report.Boards(List.of(entry)),
             new Report.Findings(List.of(vitals), List.of()));

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.annotateWithNoise;
 import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.Ops.cancel;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -45,6 +46,28 @@ final class HistoryCopyTest extends GroupScenario {
 
     recover();
     fleet.runFor(ofSeconds(20));
+    assertHasAllHistory(F);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongHistoryTravelsCompressedAndOutlivesADonor(boolean losesDonor) {
+    begin(THREE.withSmallSettings());
+    int edits = 600;
+    int noteBytes = 3_000;
+    for (int edit = 0; edit < edits; edit++) {
+      confirmVia(D, book("c", "B1", 0, 5), annotate("c", noteBytes), cancel("c"));
+    }
+    fleet.wipe(F);
+    fleet.restart(F);
+    fleet.runUntil(() -> fleet.server(F).metric("history_copied_bytes_total") > 0);
+    if (losesDonor) {
+      fleet.crash(E);
+    }
+    fleet.runUntil(fleet.server(F)::isReady);
+
+    assertThat(fleet.server(F).metric("history_copied_bytes_total"))
+        .isLessThan(edits * noteBytes / 4);
     assertHasAllHistory(F);
   }
 
@@ -237,7 +260,7 @@ final class HistoryCopyTest extends GroupScenario {
   private void beginWithAHistory() {
     begin(THREE.withSmallSettings());
     for (int edit = 0; edit < 40; edit++) {
-      confirmVia(D, book("c", "B1", 0, 5), annotate("c", 700), cancel("c"));
+      confirmVia(D, book("c", "B1", 0, 5), annotateWithNoise("c", 932, edit), cancel("c"));
     }
     fleet.runFor(ofSeconds(1));
   }

@@ -2,7 +2,7 @@ package tessera.group;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.annotateWithNoise;
 import static tessera.sim.fleet.Ops.book;
 import static tessera.sim.fleet.Ops.cancel;
 import static tessera.sim.fleet.SimulatedFleet.A;
@@ -33,7 +33,7 @@ abstract class HistoryScenario extends GroupScenario {
 
   void makeHistory() {
     for (int edit = 0; edit < EDITS; edit++) {
-      confirmVia(D, book("c", "B1", 0, 5), annotate("c", 3_500), cancel("c"));
+      confirmVia(D, book("c", "B1", 0, 5), annotateWithNoise("c", 3_500, edit), cancel("c"));
     }
     fleet.runFor(ofSeconds(5));
   }

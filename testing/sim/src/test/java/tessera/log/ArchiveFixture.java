@@ -33,7 +33,7 @@ final class ArchiveFixture {
   final SimulatedArchive folder;
   final List<Owner> owners;
   private final Supplier<SharedRoom> room;
-  private Archive archive;
+  Archive archive;
   private Metrics metrics;
 
   ArchiveFixture(long seed, int streams) {

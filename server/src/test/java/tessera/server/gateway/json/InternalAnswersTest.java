@@ -15,6 +15,7 @@ final class InternalAnswersTest {
             Answer.Verdict.RELEASE,
             new Answer.Voted(1),
             new Answer.Batch(List.of()),
+            new Answer.PackedEdits(0, 1, new byte[0]),
             new Answer.Lacking(1, false));
 
     assertThat(internal).map(answer -> ResponseJson.status(answer).code()).containsOnly(504);

@@ -3,7 +3,9 @@ package tessera.sim.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import tessera.sim.check.Tag;
 
 /** Builds the JSON of operations on a berth plan. */
@@ -47,6 +49,13 @@ public final class Ops {
   /** Gives the call a note of about that many bytes, up to 4,000. */
   public static String annotate(String call, int bytes) {
     return amend(call, "'note':'" + TAG + ".".repeat(bytes) + "'");
+  }
+
+  /** Makes a note that hardly compresses, so that it is slow to copy. Each seed gives another. */
+  public static String annotateWithNoise(String call, int bytes, long seed) {
+    byte[] noise = new byte[bytes * 3 / 4];
+    new SplittableRandom(seed).nextBytes(noise);
+    return amend(call, "'note':'" + TAG + Base64.getEncoder().encodeToString(noise) + "'");
   }
 
   public static String cancel(String call) {
