@@ -45,6 +45,7 @@
 - [Guarding the names that an edit uses](guarding-names.md)
 - [Graceful shutdown on SIGTERM](handing-over.md)
 - [The history in backups](history-in-backups.md)
+- [History is copied in compressed pages, several at a time](history-in-parcels.md)
 - [The archive keeps every edit, and holds back when it cannot](history-is-never-dropped.md)
 - [Storing edit history as an index into the log](history.md)
 - [Placing replicas on lanes](hosts-and-lanes.md)
