@@ -62,10 +62,16 @@ add_huge_pages() {
   fi
 }
 
-# journal/experiments/collector.md, default-settings.md and full-machine.md have the reasons.
+# Prints as large a part of the memory as the listed cores are of the machine's.
+memory_beside() {
+  echo $((memory_bytes * $(taskset -c "$1" nproc 2>/dev/null || echo 0) / $(getconf _NPROCESSORS_ONLN)))
+}
+
+# journal/experiments/collector.md, default-settings.md and sharing-cores.md have the reasons.
 add_server_options() {
-  local has_own_cores=false
-  if [[ -n ${TESSERA_CPUS:-} || " $* " == *" --cpus"* ]]; then has_own_cores=true; fi
+  local cpus=${TESSERA_CPUS:-} has_own_cores=false
+  if [[ " $* " =~ \ --cpus[=\ ]([^ ]+) ]]; then cpus=${BASH_REMATCH[1]}; fi
+  if [[ -n $cpus ]]; then has_own_cores=true; fi
   add_load_options
   options+=(-XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=4g
     -XX:ParallelGCThreads=$((cores < 8 ? cores : 8)) # since many servers may share a machine
@@ -99,6 +105,11 @@ add_server_options() {
       # After one long pause G1 would shrink it, and pause three times as often for nearly as long.
       # On shared cores it must shrink, or a pause could last until peers suspect the server.
       if $has_own_cores && ((memory_bytes >= 7 << 30)); then options+=(-XX:NewSize=640m); fi
+      # The first touch of a page can take milliseconds, within a pause too. So a server that has the
+      # memory touches its heap at the start. A larger young generation lengthens a pause but little.
+      if $has_own_cores && (($(memory_beside "$cpus") >= 7 << 30)); then
+        options+=(-Xms2304m -XX:+AlwaysPreTouch -XX:NewSize=1g -XX:MaxNewSize=1g)
+      fi
     fi
     # An edit changes one reference here and one there, and a pause scans the card around each.
     if $has_own_cores && ((java_version >= 18)); then options+=(-XX:GCCardSizeInBytes=128); fi

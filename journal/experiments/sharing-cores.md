@@ -32,3 +32,24 @@ So the interval stays at 0.25 ms until the lane is 70% busy or the shared cores 
 One-core servers keep their numbers.
 
 Our first thought was to leave stolen time out of the busy time. Full cores on a host that withholds a fifth would then look 80% busy, and never batch. `SharedCoreLoad` takes the busy share of the time that was granted.
+
+## The collector
+
+At 30,000 edits a second a server paused for about 16 ms every five seconds. An edit needs two to five servers, so that is over 1% of the edits.
+
+**Fresh pages made the long pauses.** In one cluster of three on a busy machine, pauses spent up to 100 and 230 ms in the kernel on two servers, and at most 10 ms on the one whose heap was touched at its start. Their longest pauses were 122, 189 and 70 ms.
+Touching 2 GiB added 0.2 s to a start. Nine servers on a quiet machine had longest pauses of 38 ms with it, and of 51 to 88 ms without.
+
+Then the nine servers of one cluster got different options, all with touched heaps, under 30,000 and then 75,000 edits a second.
+
+| young generation, MiB | threads | pauses of each server | median, ms | processor time of one, ms |
+| ---: | ---: | --- | --- | ---: |
+| 640 | 8 | 28 · 25 · 27 | 16 · 17 · 16 | 50 |
+| 640 | 4 | 24 · 25 | 16 · 18 | 40 |
+| 640 | 2 | 27 · 28 | 21 · 21 | 30 to 40 |
+| 1,400 | 8 | 12 · 12 | 21 · 20 | 70 |
+
+Twice the young generation stops a server for little over half as long in all. Those two servers were 3.3 GiB resident, and the target is 3.
+So a pinned server gets a young generation of 1 GiB in a touched heap of 2.25 GiB, if its cores' share of the machine's memory is 7 GiB or more. Others are unchanged, since several may share a small machine.
+
+No option makes a pause short. Two thirds of the threads' work is scanning the cards that replicas have dirtied, and the rest is copying what the last seconds' edits left. More threads only wait for the busy cores.

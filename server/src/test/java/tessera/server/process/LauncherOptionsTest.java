@@ -12,10 +12,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the launcher as that of a release on 32 cores, with a Java that prints its arguments. */
+/**
+ * Runs the launcher as that of a release on 32 cores and 64 GiB, with a Java that prints its
+ * arguments.
+ */
 final class LauncherOptionsTest {
   private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
   private static final String FEW_COMPILERS = "-XX:CICompilerCount=3";
+  private static final String TOUCHED_HEAP = "-XX:+AlwaysPreTouch";
 
   private final Path home;
   private String memoryMax = "max";
@@ -53,6 +57,13 @@ final class LauncherOptionsTest {
   }
 
   @Test
+  void aPinnedServerTouchesItsHeapOnlyIfItsShareOfTheMemoryIsLarge() throws IOException {
+    assertThat(javaArgumentsFor("server", "--cpus=0-3")).contains(TOUCHED_HEAP);
+    assertThat(javaArgumentsFor("server", "--cpus", "0-2")).doesNotContain(TOUCHED_HEAP);
+    assertThat(javaArgumentsFor("server")).doesNotContain(TOUCHED_HEAP);
+  }
+
+  @Test
   void aContainersLimitsArePassedOnToJava() throws IOException {
     assertThat(javaArgumentsFor("server")).noneMatch(it -> it.matches(".*(MaxRAM|orCount)=.*"));
 
@@ -80,6 +91,10 @@ final class LauncherOptionsTest {
     builder.environment().put("TESSERA_JAVA_HOME", home.toString());
     // This is how Bash exports a function.
     builder.environment().put("BASH_FUNC_nproc%%", "() { echo 32; }");
+    builder.environment().put("BASH_FUNC_taskset%%", "() { echo $((1 - ($2))); }"); // For 0-N.
+    String getconf =
+        "() { case $1 in _PHYS*) echo $((16 << 20));; PAGE*) echo 4096;; *) echo 32;; esac; }";
+    builder.environment().put("BASH_FUNC_getconf%%", getconf);
     String cat =
         "() { case ${1:-} in */memory.max) echo %s;; */cpu.max) echo %s;; *) command cat \"$@\";; esac; }";
     builder.environment().put("BASH_FUNC_cat%%", cat.formatted(memoryMax, cpuMax));
