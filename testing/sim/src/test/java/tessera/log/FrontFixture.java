@@ -83,7 +83,7 @@ final class FrontFixture {
   }
 
   final SplittableRandom random;
-  final LogSettings settings = LogSettings.small().withBudgetBytes(1L << 30);
+  final LogSettings settings;
   final SimulatedDisk front;
   final List<Lane> lanes = new ArrayList<>();
   int format = Formats.FRONT_LOG;
@@ -94,6 +94,11 @@ final class FrontFixture {
   private long starts;
 
   FrontFixture(long seed, int laneCount) {
+    this(seed, laneCount, LogSettings.small().withBudgetBytes(1L << 30));
+  }
+
+  FrontFixture(long seed, int laneCount, LogSettings settings) {
+    this.settings = settings;
     random = new SplittableRandom(ScenarioSeed.replacing(seed));
     front = newDisk();
     while (lanes.size() < laneCount) {

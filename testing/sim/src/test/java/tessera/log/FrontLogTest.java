@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.Formats;
 import tessera.log.FrontFixture.Lane;
 import tessera.sim.world.SimulatedDisk;
@@ -18,17 +19,17 @@ final class FrontLogTest {
 
   @Test
   void busyLogsShareTheirWritesAndSeldomSyncTheirSegments() {
-    rig.start().getBusy();
-    long batches = rig.batches();
-    long writes = rig.frontWrites();
+    var server = new FrontFixture(1, 2, LogSettings.DEFAULT).start().getBusy();
+    long batches = server.batches();
+    long writes = server.frontWrites();
 
-    for (int i = 0; i < 200; i++) {
-      rig.lanes.forEach(lane -> lane.append("x"));
-      rig.runFor(MICROSECONDS.toNanos(200));
+    for (int i = 0; i < 1_000; i++) {
+      server.lanes.forEach(lane -> lane.append("x"));
+      server.runFor(MICROSECONDS.toNanos(200));
     }
 
-    assertThat(rig.frontWrites() - writes).isBetween(10L, 200L);
-    assertThat(rig.batches() - batches).isLessThan(rig.frontWrites() - writes);
+    assertThat(server.frontWrites() - writes).isBetween(50L, 1_000L);
+    assertThat(server.batches() - batches).as("one for each log in 100 ms").isBetween(2L, 6L);
   }
 
   @Test
@@ -136,10 +137,42 @@ final class FrontLogTest {
     rig.start().lanes.forEach(Lane::assertNothingIsLost);
   }
 
-  /** Crashes meet replays too, since a run may be shorter than the first write. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void noLossOfPowerOrStallLosesWhatWasAcknowledged(int lanes) {
+    crashOften(lanes, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void norDoesItLoseAnyUnnoticedIfTheWriteUnitGrows(int lanes) {
+    crashOften(lanes, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replayed batch keeps its position, in a unit that also holds synced ones",
+      withExceptions = AssertionError.class)
+  void aReplayOnADeviceWithALargerUnitHarmsNoEarlierBatch() {
+    for (int seed = 0; seed < 10; seed++) {
+      var server = new FrontFixture(seed, 2).start().getBusy();
+      for (int i = 0; i < 3 * seed; i++) {
+        server.runFor(server.settings.lingerNanos() / 4);
+        server.confirm("later");
+      }
+      server.cutPower();
+      server.disks().forEach(SimulatedDisk::garbleEveryTornWrite);
+      server.lanes.forEach(lane -> lane.disk.writeAtOnce(2));
+      server.start().runFor(1);
+
+      server.cutPower();
+
+      server.start().lanes.forEach(Lane::assertNothingIsLost);
+    }
+  }
+
+  /** Crashes meet replays too, since a run may be shorter than the first write. */
+  private static void crashOften(int lanes, boolean mayUnitGrow) {
     long replayed = 0;
     for (int seed = 0; seed < 40; seed++) {
       var server = new FrontFixture(seed, lanes);
@@ -147,9 +180,14 @@ final class FrontLogTest {
         server.disks().forEach(SimulatedDisk::garbleEveryTornWrite);
       }
       for (int run = 0; run < 12; run++) {
-        int sectors = 1 << server.random.nextInt(2);
+        int drawn = 1 << server.random.nextInt(2);
+        int sectors = mayUnitGrow ? drawn : run < seed % 13 ? 2 : 1;
         server.disks().forEach(disk -> disk.writeAtOnce(sectors));
-        server.start().lanes.forEach(Lane::assertNothingIsLost);
+        server.start();
+        if (mayUnitGrow && server.lanes.stream().anyMatch(lane -> lane.ledger().wasDamaged())) {
+          break;
+        }
+        server.lanes.forEach(Lane::assertNothingIsLost);
         replayed += server.sum("log_replayed_batches_total");
         work(server, server.random.nextInt(server.random.nextBoolean() ? 5 : 150));
         server.cutPower();
