@@ -324,7 +324,7 @@ public final class BoardWatcher {
     isStalledUntilSnapshot = false;
     Event.Snapshot snapshot = found.snapshot();
     seq = snapshot.seq();
-    view = snapshot.view();
+    view = Math.max(view, snapshot.view()); // A rebuilt replica delivers its views again.
     toldPending = snapshot.pending();
     send(snapshot);
   }

@@ -23,9 +23,15 @@ final class UnreadableWrites {
     }
   }
 
-  /** The writes may have been acknowledged. Their sectors recover, and the servers restart. */
+  /**
+   * The writes may have been acknowledged. Their sectors recover, and the servers restart. Beside
+   * an old disk, which passes for intact, that could hide an edit's last copy, and so break the
+   * {@link DiskAssumption}.
+   */
   static void untilTheyRecover(FaultContext context, SimulatedServer unused) {
-    inject(context, SimulatedDisk::spoilLastWrite, "recover", SimulatedDisk::recoverSectors);
+    if (context.fleet.servers().stream().noneMatch(server -> context.disks.isOld(server.id()))) {
+      inject(context, SimulatedDisk::spoilLastWrite, "recover", SimulatedDisk::recoverSectors);
+    }
   }
 
   /** The writes are torn and stay unreadable, so the operator loses nothing by giving them up. */
