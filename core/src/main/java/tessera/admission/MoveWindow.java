@@ -36,6 +36,9 @@ final class MoveWindow {
   /** The usual time of a single-board edit is a moving average over about so many. */
   private static final int USUAL_EDITS = 256;
 
+  /** The time of an edit beside more moves than this may already be their doing. */
+  private static final int FEW_MOVES = 8;
+
   private final TimeoutQueue timeouts;
   private final Clock clock;
   private final Runnable onRoom;
@@ -43,7 +46,7 @@ final class MoveWindow {
   private int singleEdits;
   private double extraPlaces;
 
-  /** It is measured only while no move is kept waiting, and is 0 until then. */
+  /** It is measured only beside few moves, and is 0 until then. */
   private long usualNanos;
 
   /** Until then the window counts as what limits the moves. */
@@ -74,8 +77,10 @@ final class MoveWindow {
   void onSingleEditEnded(long tookNanos) {
     singleEdits--;
     if (!isCrowded()) {
-      usualNanos += usualNanos == 0 ? tookNanos : (tookNanos - usualNanos) / USUAL_EDITS;
       extraPlaces = 0;
+      if (taken < FEW_MOVES) {
+        usualNanos += usualNanos == 0 ? tookNanos : (tookNanos - usualNanos) / USUAL_EDITS;
+      }
     } else if (tookNanos > 2 * usualNanos) {
       extraPlaces /= 2;
     }

@@ -99,6 +99,21 @@ final class MoveWindowTest {
     assertThat(movesUnderWayAfterRounds(5, 10)).isLessThan(WINDOW + 5);
   }
 
+  @Test
+  void theDelayThatASurgeCausesBeforeItFillsTheWindowDoesNotBecomeUsual() {
+    learnThatSingleEditsTake(2);
+    for (int i = 0; i < 20; i++) {
+      submitAtOnce(30, "ines", "east", "west");
+      submit(50, "omar", "south");
+      pass(11);
+      started.sort(Comparator.comparing(each -> each.edit().parts().size()));
+      started.forEach(each -> each.reply().accept(new Reply(new Answer.Reached(1), null)));
+      started.clear();
+    }
+
+    assertThat(movesUnderWayAfterRounds(40, 10)).isLessThan(WINDOW + 5);
+  }
+
   private void learnThatSingleEditsTake(int millis) {
     submit(1, "omar", "south");
     pass(millis - 1);
