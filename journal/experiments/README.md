@@ -13,6 +13,7 @@
 - [The cost of an edit on a board that is not in the CPU cache](cold-boards.md)
 - [Choosing the garbage collector, the heap size and the JIT options](collector.md)
 - [A simulator in which work takes time](cost-model.md)
+- [Jumbo datagrams, a wider window for moves, and what else an edit's cost gave up](cost-of-an-edit.md)
 - [A crowd of watchers shares one feed](crowds-of-watchers.md)
 - [Limiting the datagram rate of a server with one core](datagram-budget.md)
 - [Passing several datagrams through the kernel as one](datagram-trains.md)
