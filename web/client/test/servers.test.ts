@@ -78,7 +78,7 @@ async function agree<State, Op>(
   expect(board.current().mismatches, `seeds ${SEEDS}`).toBe(0);
   expect((await board.history(0)).at(-1)).toMatchObject({ seq, hash, subject: "ines" });
   expect((await board.history(0, 1))[0]?.time).toBeGreaterThan(0);
-  expect(await board.retention()).toEqual({ retainDays: 7, oldestSeq: 1 });
+  expect(await board.retention()).toEqual({ retainDays: 7, oldestSeq: 1, oldestStateSeq: 0 });
 }
 
 test("a berth plan's copy gives the server's verdict on each edit, and its hash", () =>
