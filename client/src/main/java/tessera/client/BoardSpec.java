@@ -9,13 +9,13 @@ import java.util.List;
  * @param replicas 3 to 9
  * @param affinity a hint that boards belong together, or empty
  * @param servers the roster, or empty to leave it to the cluster
- * @param init a JSON object from which the application makes the first state
+ * @param init the JSON value from which the application makes the first state
  */
 public record BoardSpec(
     String app, int replicas, String affinity, List<String> servers, String init) {
   public BoardSpec {
     servers = List.copyOf(servers);
-    Json.checked(init, '{');
+    Json.checked(init);
   }
 
   public BoardSpec(String app, int replicas, String init) {

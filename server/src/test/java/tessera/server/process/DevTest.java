@@ -28,8 +28,9 @@ final class DevTest {
 
       ProcessHandle.of(Long.parseLong(find("s2 +pid (\\d+)", dev))).orElseThrow().destroyForcibly();
       Await.until("dev says so", () -> dev.out().contains("s2 has stopped"));
-      assertThat(first.insist("POST", "/v1/edits", find("(?s)-d '(.*?)'", dev)).field("status"))
-          .isEqualTo("confirmed");
+      String edit =
+          find("(?s)-d '(.*?\\})'", dev).replace("'$NOW'", "" + System.currentTimeMillis());
+      assertThat(first.insist("POST", "/v1/edits", edit).field("status")).isEqualTo("confirmed");
       hash = first.insist("GET", "/v1/boards/rotterdam-north", "").field("hash");
 
       String kill = "/dev/servers/s3/kill";

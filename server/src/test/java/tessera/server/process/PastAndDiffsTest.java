@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.client.BoardSpec;
 import tessera.client.Diff;
 import tessera.client.Edit;
 import tessera.client.HistoryFilter;
@@ -256,6 +257,39 @@ final class PastAndDiffsTest {
         .isEqualTo(413);
     command("board", "revert", "big", "--seq=2", "--yes", "--in-steps");
     assertThat(callsOn("big")).hasSize(2_500);
+  }
+
+  @Test
+  void aDiffTakesFarMoreThanAnEdit() throws Exception {
+    String sides = "{'from':{'board':'guard','seq':0},'to':{'csv':'id,berth,start,end,note%s'}}";
+    String rows =
+        IntStream.range(0, 1_000)
+            .mapToObj(
+                i ->
+                    "\\nc%d,B1,%s,%s,%s"
+                        .formatted(
+                            i,
+                            Instant.ofEpochSecond(i),
+                            Instant.ofEpochSecond(i + 1),
+                            "x".repeat(900)))
+            .collect(joining());
+
+    assertThat(post("/v1/diffs", sides.formatted(rows)).json().findValues("call")).hasSize(1_000);
+  }
+
+  @Test
+  void theJavaClientMakesADocumentFromAnArray() throws Exception {
+    String token = cluster.token("--subject=operator", "--admin");
+    var seed = URI.create("http://" + cluster.server("s2").advertised);
+    try (var client = TesseraClient.builder(List.of(seed), () -> token).build()) {
+      Session operator = client.openSession();
+      var unused =
+          operator
+              .createBoard("list", new BoardSpec("json", 3, "", List.of("s2", "s3", "s4"), "[1]"))
+              .get();
+
+      assertThat(operator.readAt("list", 0).get().state()).isEqualTo("[1]");
+    }
   }
 
   private static String command(String... words) throws Exception {

@@ -84,7 +84,8 @@ public final class DevCommand implements Callable<Integer> {
 
           TOKEN=%2$s
           curl -H "Authorization: Bearer $TOKEN" %1$s/v1/boards/%4$s
-          curl -H "Authorization: Bearer $TOKEN" %1$s/v1/edits -d '{"client": "me", "n": 1,
+          NOW=$(date +%%s000)
+          curl -H "Authorization: Bearer $TOKEN" %1$s/v1/edits -d '{"client": "me", "n": 1, "at": '$NOW',
             "boards": {"%4$s": [{"op": "amend", "id": "north-1", "set": {"note": "Pilot booked"}}]}}'
 
         Any server takes any request. Try kill -9 or kill -STOP on one, or wipe its folder
