@@ -81,6 +81,7 @@
 - [Optimistic edits in the browser client](optimistic-rebase.md)
 - [Ordering messages: multicast, forwarding to the sequencer, or a rotating token](ordering.md)
 - [Rejections that an accepted loss takes](outcomes-that-a-loss-takes.md)
+- [A past state is a base on an edit, and a replay from there](past-states.md)
 - [Pinning a server to its cluster](pinning-the-cluster.md)
 - [Pipelined edits](pipelined-edits.md)
 - [Placing boards in cells of up to 30 servers](placement.md)
