@@ -4,7 +4,7 @@
 
 ## The problem
 
-Nine servers held 225 boards of three and five replicas. A zone was lost, and nothing was repaired, because a repair stopped whenever over a quarter of the servers were down. A power cut of 2 s on one more server then left 103 boards waiting for `vouch`. We measured that twice, on different days, with the same count.
+Nine servers held 225 boards of three and five replicas. A zone was lost, and nothing was repaired, because a repair stopped whenever over a quarter of the servers were down. A power cut of 2 s on one more server then left 103 boards waiting for `vouch`. We measured that twice, with the same count.
 
 The server that lost power cannot safely count. Let A run, B restart and C be dead. B and C may have confirmed edits while A was cut off, and B's disk may be older than those. Neither A nor B can tell.
 
@@ -47,7 +47,7 @@ Nine servers, 225 boards and the load generator shared three cores of a busy mac
 | Longest wait while the zone is lost | 0.46 s | 2.7 s, while the three cores made the stand-ins |
 | `remove` of the zone, until full strength | 9 s | 8 s |
 
-With `./tessera simulate fleet --servers 99 --stand-ins`, 1,910 stand-ins were in place 18.3 s after the zone was lost, of which 16 s pass before the first is chosen. Work takes no time in that simulation, and the load had stopped.
+With `./tessera simulate fleet --servers 99 --stand-ins`, 1,910 stand-ins were in place 18.3 s after the zone was lost, of which 16 s pass before the first is chosen. With 201 servers, 3,871 took 20.0 s. No larger fleet was run. Work takes no time in that simulation, and the load had stopped.
 
 In a model of the directory alone, 800 servers with 20,000 boards took over 15,000 stand-ins and gave them back. With the making of the boards, that took 6 s of one core (`StandInPlannerTest`).
 
@@ -57,6 +57,6 @@ A parked history was first reviewed only when its board's entry changed or went.
 
 Load balancing at first counted a returning server as empty, and filled it with other boards in the 5 s before it got its own back. Those boards then moved again. A rolling reboot of six servers changed one roster 14 times in four minutes. Balancing now counts each server's regular places.
 
-The first run of the torture's `zone flaps` left one board with a stand-in for good. Its stand-in was reported down for a moment, so the directory cancelled the swap and forgot the regulars, just as the group added that server. The roster was then trimmed like any other. We had seen this race, and had judged it too rare to handle. A roster that is one too large beside a missing member now gets its regulars back.
+The first run of the torture's `zone flaps` left one board with a stand-in for good. Its stand-in was reported down for a moment, so the directory cancelled the swap and forgot the regulars, just as the group added that server. The roster was then trimmed like any other. We had seen this race, and had judged it too rare to handle. A roster that is one too large beside a missing member now gets its regulars back. A second run passed, and a unit test has the race.
 
 A scenario that deleted the history's files on both regulars, one after the other, failed to lose anything. The stand-in had copied them in between, as it should.
