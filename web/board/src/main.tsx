@@ -19,6 +19,7 @@ import { restoreTheme } from "./shell/theme.ts";
 import "./styles/base.css";
 import "./styles/shell.css";
 import "./styles/plan.css";
+import "./styles/catalog.css";
 import "./styles/chart.css";
 import "./styles/past.css";
 import "./styles/fleet.css";

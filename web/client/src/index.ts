@@ -3,6 +3,7 @@ import { type Options, Session } from "./core/session.ts";
 import { environment } from "./platform/environment.ts";
 
 export type * from "./core/api.ts";
+export type * from "./core/catalog-api.ts";
 export { lastEdits } from "./core/history.ts";
 export type * from "./core/model.ts";
 export { authorOf } from "./core/names.ts";

@@ -9,12 +9,17 @@ import {
   SearchX,
   Settings2,
   ShieldCheck,
+  Tags,
   Unplug,
   X,
 } from "lucide-react";
+import { useState } from "react";
+import { BoardSettings } from "../catalog/BoardSettings.tsx";
+import { BringBack } from "../catalog/BringBack.tsx";
 import { Chart } from "../chart/Chart.tsx";
 import { zoneOf } from "../chart/time.ts";
 import { titleOf } from "../shell/directory.ts";
+import type { Session } from "../shell/session.ts";
 import { Avatar, count, EmptyState, IconButton } from "../shell/widgets.tsx";
 import type { Editor } from "./editor.ts";
 import type { PlanBoard, PlanView } from "./moves.ts";
@@ -23,7 +28,7 @@ import { QuayForm } from "./QuayForm.tsx";
 interface Props {
   readonly board: PlanBoard;
   readonly editor: Editor;
-  readonly mayWrite: boolean;
+  readonly session: Session;
   readonly active: boolean;
   onActivate(): void;
   onSwitch(): void;
@@ -31,10 +36,12 @@ interface Props {
 }
 
 /** One board: who is here, how it is connected, and its chart. */
-export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, onClose }: Props) {
+export function Pane({ board, editor, session, active, onActivate, onSwitch, onClose }: Props) {
   const shown = useView(board);
   const { status, state: plan, seq } = shown;
   const title = titleOf(board.id);
+  const mayWrite = session.mayWrite(board.id);
+  const [isLabelling, setLabelling] = useState(false);
   const { unauthorized } = useConnection();
   const equip = editor.canEdit(board) ? () => editor.setEquipping(board.id) : undefined;
   return (
@@ -83,6 +90,9 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
             onClick={equip}
           />
         )}
+        {(mayWrite || session.mayManage(board.id)) && status.kind !== "failed" && (
+          <IconButton icon={Tags} label="Labels and deletion" onClick={() => setLabelling(true)} />
+        )}
         {onClose && <IconButton icon={X} label={`Close ${title}`} onClick={onClose} />}
       </header>
       {status.kind === "stalled" && !unauthorized && (
@@ -98,6 +108,9 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
               ? "It is not a berth plan."
               : `The servers say: ${status.message}.`}
           </p>
+          {status.reason === "no_such_board" && (
+            <BringBack board={board.id} mayManage={session.mayManage(board.id)} />
+          )}
           <button type="button" className="button" onClick={onSwitch}>
             Find another
           </button>
@@ -114,6 +127,9 @@ export function Pane({ board, editor, mayWrite, active, onActivate, onSwitch, on
         <Chart board={board} editor={editor} />
       )}
       {seq >= 0 && status.kind !== "failed" && <CopyStatus shown={shown} />}
+      {isLabelling && (
+        <BoardSettings board={board.id} session={session} onClose={() => setLabelling(false)} />
+      )}
       {editor.equipping === board.id && <QuayForm board={board} editor={editor} />}
     </section>
   );

@@ -14,6 +14,7 @@ import {
   ZoomOut,
 } from "lucide-react";
 import { useCallback, useEffect, useState } from "react";
+import { useSeeking } from "../catalog/elsewhere.ts";
 import { Hatch } from "../chart/Backdrop.tsx";
 import { panned, timeAt, zoomed } from "../chart/geometry.ts";
 import { HOUR } from "../chart/time.ts";
@@ -82,6 +83,7 @@ function Desk({
   const [opened, setOpened] = useState<Opened>();
   const visit = useCallback((visit: Visit) => setOpened({ visit }), []);
   const [finding, setFinding] = useState(false);
+  const seek = useSeeking(editor);
   const active = boards.find((board) => board.id === activeId) ?? boards[0];
   const selected = boards.find((board) => board.id === editor.selection?.board);
   const showsHistory = historyWanted ?? (route.boards.length === 1 && innerWidth >= 1280);
@@ -187,7 +189,7 @@ function Desk({
             key={board.id}
             board={board}
             editor={editor}
-            mayWrite={session.mayWrite(board.id)}
+            session={session}
             active={boards.length > 1 && board === active}
             onActivate={() => setActiveId(board.id)}
             onSwitch={() => onSearch(place)}
@@ -226,7 +228,16 @@ function Desk({
       </div>
 
       {opened && <PastDialogs {...{ opened, session }} view={editor.view} onOpen={setOpened} />}
-      {finding && <VesselSearch editor={editor} onClose={() => setFinding(false)} />}
+      {finding && (
+        <VesselSearch
+          editor={editor}
+          onElsewhere={(board, call) => {
+            go({ ...route, boards: route.boards.with(0, board) });
+            seek(board, call);
+          }}
+          onClose={() => setFinding(false)}
+        />
+      )}
     </main>
   );
 }

@@ -1,11 +1,12 @@
 import type { Edit } from "@tessera/client";
 import { useConnection, useObservable } from "@tessera/client/react";
-import { Anchor, Keyboard, LogOut, Search, SunMoon } from "lucide-react";
+import { Anchor, Keyboard, LogOut, Plus, Search, SunMoon } from "lucide-react";
 import { useEffect, useState } from "react";
 import type { Account } from "../account/account.ts";
 import { provider } from "../account/provider.ts";
 import { Renewal } from "../account/Renewal.tsx";
 import { SignIn } from "../account/SignIn.tsx";
+import { NewBoard } from "../catalog/NewBoard.tsx";
 import { useDevCluster } from "../fleet/dev.ts";
 import { Fleet } from "../fleet/Fleet.tsx";
 import { Planner } from "../plan/Planner.tsx";
@@ -39,6 +40,7 @@ export function App({ account, restored, unstored }: Props) {
   const dev = useDevCluster(session);
   /** Which of the two places the search will fill. */
   const [searching, setSearching] = useState<number>();
+  const [making, setMaking] = useState(false);
   const [helping, setHelping] = useState(false);
   const [isStalled, setStalled] = useState(false);
   const onFleet = route.page === "fleet" && session.admin;
@@ -93,6 +95,9 @@ export function App({ account, restored, unstored }: Props) {
           <kbd>/</kbd>
         </button>
         <div className="tools">
+          {session.mayCreate && (
+            <IconButton icon={Plus} label="New board" onClick={() => setMaking(true)} />
+          )}
           <IconButton icon={Keyboard} label="Shortcuts" onClick={() => setHelping(true)} />
           <IconButton icon={SunMoon} label="Light or dark" onClick={toggleTheme} />
           <IconButton icon={LogOut} label="Sign out" onClick={() => signOut(account)} />
@@ -123,6 +128,12 @@ export function App({ account, restored, unstored }: Props) {
           except={onFleet ? undefined : route.boards[1 - searching]}
           onPick={(board) => place(board, searching)}
           onClose={() => setSearching(undefined)}
+        />
+      )}
+      {making && (
+        <NewBoard
+          onMade={(board) => go({ page: "plan", boards: [board] })}
+          onClose={() => setMaking(false)}
         />
       )}
       {helping && <Help onClose={() => setHelping(false)} />}

@@ -10,6 +10,16 @@ export interface Session {
   readonly admin: boolean;
   /** Used only to disable controls. The servers enforce the permissions. */
   mayWrite(board: string): boolean;
+  mayManage(board: string): boolean;
+  /** Whether there is any board that the user may make. */
+  readonly mayCreate: boolean;
+}
+
+interface Rights {
+  readonly admin?: boolean;
+  readonly write?: readonly string[];
+  readonly manage?: readonly string[];
+  readonly create?: readonly string[];
 }
 
 export function setting(name: string): string {
@@ -33,10 +43,23 @@ export const devControls: string | undefined = urlsIn("dev-controls")[0];
  * Reads the roles in an identity provider's token. Only the servers know which claim holds them,
  * so every claim is considered here.
  */
-function rightsByRoles(claims: unknown): { admin: boolean; write: string[] } {
+function rightsByRoles(claims: unknown): Rights {
   const words = JSON.stringify(claims).split(/[" ]/);
-  const write = words.flatMap((word) => /^tessera:write:(.*)/.exec(word)?.[1] ?? []);
-  return { admin: words.includes("tessera:admin"), write };
+  const globs = (role: string) =>
+    words.filter((word) => word.startsWith(role)).map((word) => word.slice(role.length));
+  return {
+    admin: words.includes("tessera:admin"),
+    write: globs("tessera:write:"),
+    manage: globs("tessera:manage:"),
+    create: globs("tessera:create:"),
+  };
+}
+
+function matcherOf(globs: readonly string[] = []): (board: string) => boolean {
+  const patterns = globs.map(
+    (glob) => new RegExp(`^${glob.replace(/[^\w*]/g, "\\$&").replaceAll("*", ".*")}$`),
+  );
+  return (board) => patterns.some((pattern) => pattern.test(board));
 }
 
 export function parseToken(token: string): Session | undefined {
@@ -44,14 +67,14 @@ export function parseToken(token: string): Session | undefined {
     const base64 = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
     const bytes = Uint8Array.from(atob(base64), (char) => char.charCodeAt(0));
     const claims = JSON.parse(new TextDecoder().decode(bytes));
-    const { admin, write } = claims.iss === undefined ? claims : rightsByRoles(claims);
-    const globs: RegExp[] = (write ?? []).map(
-      (glob: string) => new RegExp(`^${glob.replace(/[^\w*]/g, "\\$&").replaceAll("*", ".*")}$`),
-    );
-    const mayWrite = (board: string) => admin || globs.some((glob) => glob.test(board));
+    const rights: Rights = claims.iss === undefined ? claims : rightsByRoles(claims);
+    const admin = rights.admin === true;
+    const mayWrite = matcherOf(admin ? ["*"] : rights.write);
+    const mayManage = matcherOf(admin ? ["*"] : rights.manage);
+    const mayCreate = admin || Boolean(rights.create?.length);
     const subject = String(claims.sub);
     const name = (typeof claims.name === "string" && claims.name) || subject;
-    return { token, subject, name, expiry: claims.exp, admin: admin === true, mayWrite };
+    return { token, subject, name, expiry: claims.exp, admin, mayWrite, mayManage, mayCreate };
   } catch {
     return undefined;
   }

@@ -1,5 +1,6 @@
 /** The public types of the client. */
 
+import type { Catalog } from "./catalog-api.ts";
 import type { Conflict, Model } from "./model.ts";
 
 /**
@@ -18,7 +19,7 @@ export interface Observable<T> {
   readonly onOwnEdit?: (listener: () => void) => () => void;
 }
 
-export interface Client {
+export interface Client extends Catalog {
   /** The subject of the token. */
   readonly subject: string;
   readonly connection: Observable<Connection>;

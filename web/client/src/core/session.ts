@@ -1,4 +1,5 @@
 import type { Applied, Board, BoardStatus, Client, Edit, Outcome, Part, Retention } from "./api.ts";
+import { CatalogRequests } from "./catalog.ts";
 import { Credentials, type TokenSource } from "./credentials.ts";
 import type { Environment } from "./environment.ts";
 import { CLOSED, Fleet } from "./fleet.ts";
@@ -42,7 +43,7 @@ export interface Options {
 }
 
 /** One user's boards and edits. */
-export class Session implements Client {
+export class Session extends CatalogRequests implements Client {
   readonly subject: string;
   readonly connection: Client["connection"];
   readonly unanswered: Client["unanswered"];
@@ -81,6 +82,7 @@ export class Session implements Client {
   }
 
   private constructor(fleet: Fleet, store: Store, credentials: Credentials) {
+    super(fleet);
     this.subject = credentials.subject;
     this.#fleet = fleet;
     this.#past = new Past(fleet);

@@ -1,6 +1,7 @@
 package tessera.client;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * An event that a watcher receives. States, operations and holds are JSON, exactly as the server
@@ -9,9 +10,25 @@ import java.util.List;
 public sealed interface Event {
   String board();
 
-  /** The whole board, which replaces the watcher's copy. A read gives one too. */
-  record Snapshot(String board, long seq, String hash, long view, String state, String pending)
-      implements Event {}
+  /**
+   * The whole board, which replaces the watcher's copy. A read gives one too.
+   *
+   * @param app it and the labels are empty, except in a read from a cluster that has labels
+   */
+  record Snapshot(
+      String board,
+      long seq,
+      String hash,
+      long view,
+      String state,
+      String pending,
+      String app,
+      Map<String, String> labels)
+      implements Event {
+    public Snapshot(String board, long seq, String hash, long view, String state, String pending) {
+      this(board, seq, hash, view, state, pending, "", Map.of());
+    }
+  }
 
   /**
    * One edit's operations on this board, the hash after them, and the edit's other boards.

@@ -3,8 +3,10 @@ package tessera.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -55,6 +57,17 @@ final class ServerMessage {
   long fromSeq;
   List<String> steps = List.of();
 
+  Map<String, String> labels = Map.of();
+  boolean isDeleted;
+  long bytes;
+  String nextBoard = "";
+  String cursor = "";
+  long behind;
+  List<String> unavailable = List.of();
+  String call = "";
+  boolean isSettled;
+  boolean isTruncated;
+
   String name = "";
   String url = "";
 
@@ -90,7 +103,7 @@ final class ServerMessage {
   }
 
   Event.Snapshot toSnapshot() {
-    return new Event.Snapshot(board, seq, hash, view, state, pending);
+    return new Event.Snapshot(board, seq, hash, view, state, pending, app, labels);
   }
 
   Event.Applied toApplied() {
@@ -148,12 +161,30 @@ final class ServerMessage {
       case "fromSeq" -> fromSeq = in.integer();
       case "steps" -> steps = listOf(in, JsonReader::verbatim);
       case "app" -> app = in.string();
+      case "labels" -> labels = labelsIn(in);
+      case "deleted" -> isDeleted = in.verbatim().equals("true");
+      case "bytes" -> bytes = in.integer();
+      case "cursor" -> cursor = in.string();
+      case "behind" -> behind = in.integer();
+      case "unavailable" -> unavailable = strings(in);
+      case "call" -> call = in.verbatim();
+      case "settled" -> isSettled = in.verbatim().equals("true");
+      case "truncated" -> isTruncated = in.verbatim().equals("true");
       case "name" -> name = in.string();
       case "url" -> url = in.string();
-      case "events", "servers" -> parts = objects(in);
-      case "boards" -> parts = boards(in);
+      case "events", "servers", "matches" -> parts = objects(in);
+      case "boards" -> parts = in.peek() == '[' ? objects(in) : boards(in);
       default -> in.skip();
     }
+  }
+
+  private static Map<String, String> labelsIn(JsonReader in) {
+    var labels = new TreeMap<String, String>();
+    in.open('{');
+    for (String name = in.nextName(); name != null; name = in.nextName()) {
+      labels.put(name, in.string());
+    }
+    return Collections.unmodifiableMap(labels);
   }
 
   /** An era is sent back without escaping. */
@@ -191,7 +222,7 @@ final class ServerMessage {
   /** A history goes on after a number, and a list of boards after a name. */
   private void readNext(JsonReader in) {
     if (in.peek() == '"') {
-      in.skip();
+      nextBoard = in.string();
     } else {
       nextSeq = in.integer();
     }

@@ -1,5 +1,6 @@
 package tessera.client;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class Session implements AutoCloseable {
   private final SeenSeqs seen = new SeenSeqs();
   private final Queries queries;
   private final PastQueries past;
+  private final CatalogQueries catalog;
   private final EditQueue edits;
   private final Map<String, Subscription> watches = new HashMap<>();
   private final AtomicInteger open = new AtomicInteger();
@@ -52,6 +54,7 @@ public final class Session implements AutoCloseable {
     this.onClose = onClose;
     this.queries = new Queries(pool, seen);
     this.past = new PastQueries(id, pool, queries);
+    this.catalog = new CatalogQueries(queries, pool.environment);
     this.edits = new EditQueue(id, pool, queries, seen);
   }
 
@@ -234,6 +237,58 @@ public final class Session implements AutoCloseable {
   public CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
     Json.boardId(board);
     return query(() -> queries.createBoard(board, spec));
+  }
+
+  /** Sets these labels, removes those whose value is null, and returns all that the board has. */
+  public CompletableFuture<Map<String, String>> label(
+      String board, Map<String, ? extends @Nullable String> labels) {
+    Json.boardId(board);
+    String change = CatalogQueries.labelsAsJson(labels);
+    return query(() -> catalog.label(board, change));
+  }
+
+  /**
+   * Deletes a board, so that {@link #undelete} can bring it back until its retention has passed.
+   */
+  public CompletableFuture<Void> delete(String board) {
+    Json.boardId(board);
+    return query(() -> catalog.order("DELETE", board, ""));
+  }
+
+  public CompletableFuture<Void> undelete(String board) {
+    Json.boardId(board);
+    return query(() -> catalog.order("POST", board, "/undelete"));
+  }
+
+  /** Erases a board and its history for good. It takes an admin. */
+  public CompletableFuture<Void> purge(String board) {
+    Json.boardId(board);
+    return query(() -> catalog.order("DELETE", board, "?purge=true"));
+  }
+
+  /** Lists one page of the boards that the token may read. */
+  public CompletableFuture<BoardPage> boards(BoardFilter filter) {
+    return query(() -> catalog.boards(filter));
+  }
+
+  /** Finds the calls whose vessel begins with these three or more characters, in any case. */
+  public CompletableFuture<Matches> search(String vessel, String boardsGlob) {
+    return query(() -> catalog.search("vessel", vessel, boardsGlob));
+  }
+
+  /** Finds the calls that have exactly this value in one of their own fields. */
+  public CompletableFuture<Matches> search(String field, String value, String boardsGlob) {
+    return query(() -> catalog.search("field", field + ':' + value, boardsGlob));
+  }
+
+  /**
+   * Reads the next page of a feed, so the consumer sets the pace.
+   *
+   * @param cursor that of the page before, or null for the first
+   * @param wait how long to wait if there is nothing new
+   */
+  public CompletableFuture<Changes> changes(Feed feed, @Nullable String cursor, Duration wait) {
+    return query(() -> catalog.changes(feed, cursor, wait.toMillis()));
   }
 
   /**

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.client.BoardFilter;
+import tessera.client.BoardPage;
 import tessera.client.BoardSpec;
+import tessera.client.Changes;
 import tessera.client.Edit;
 import tessera.client.Event;
+import tessera.client.Feed;
+import tessera.client.Matches;
 import tessera.client.Outcome;
 import tessera.client.Retention;
 import tessera.client.Session;
@@ -50,6 +56,44 @@ final class JavaClientTest {
     ines = client.openSession();
     ines.createBoard("north", QUAY).get();
     ines.createBoard("south", QUAY).get();
+  }
+
+  @Test
+  void boardsAreLabelledListedSearchedFollowedAndDeleted() throws Exception {
+    String aurora =
+        "[{\"op\":\"book\",\"call\":{\"id\":\"c\",\"vessel\":\"Aurora\",\"berth\":\"B1\",\"start\":1,\"end\":2}}]";
+    Changes first = ines.changes(Feed.of("north"), null, Duration.ZERO).get();
+    assertThat(first.events())
+        .singleElement()
+        .extracting("reason", "seq")
+        .containsExactly("created", 0L);
+    var next = ines.changes(Feed.of("north"), first.cursor(), Duration.ofMinutes(1));
+    ines.edit(Edit.on("north", aurora)).get();
+    assertThat(next.get().events()).singleElement().isInstanceOf(Changes.Edited.class);
+
+    assertThat(ines.label("north", Map.of("port", "r&m")).get()).isEqualTo(Map.of("port", "r&m"));
+    assertThat(ines.read("north").get().labels()).isEqualTo(Map.of("port", "r&m"));
+    assertThat(ines.search("aur", "*").get().matches())
+        .map(Matches.Match::board)
+        .containsExactly("north");
+    ines.delete("north").get();
+    BoardFilter labelled = BoardFilter.matching("*").withLabel("port", "r&m").withDeleted();
+    Await.until(
+        "it is listed as deleted",
+        () ->
+            ines.boards(labelled).get().boards().stream()
+                .map(BoardPage.Board::isDeleted)
+                .toList()
+                .equals(List.of(true)));
+    Changes third =
+        ines.changes(Feed.of("north"), next.get().cursor(), Duration.ofMinutes(1)).get();
+    assertThat(third.events()).containsExactly(new Changes.Deleted("north", true));
+
+    ines.undelete("north").get();
+    assertThat(ines.read("north").get().seq()).isOne();
+    ines.purge("north").get();
+    assertThat(ines.changes(Feed.of("north"), third.cursor(), Duration.ofMinutes(1)).get().events())
+        .containsExactly(new Changes.Purged("north"));
   }
 
   @Test

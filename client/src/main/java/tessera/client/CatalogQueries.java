@@ -1,0 +1,129 @@
+package tessera.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The requests about boards as wholes: labels, deletion, the listing, the feed and search. */
+record CatalogQueries(Queries queries, Environment environment) {
+  /** A longer silence would be taken for a server's failure, so a wait is several requests. */
+  private static final long MAX_WAIT_MILLIS = RetryingRequest.ATTEMPT_MILLIS;
+
+  /** No board has this name, so any server is asked. */
+  private static final String ANY_BOARD = "";
+
+  CompletableFuture<Map<String, String>> label(String board, String change) {
+    return queries
+        .http(board, "PATCH", "/v1/boards/" + board + "/labels", change)
+        .thenApply(it -> it.labels);
+  }
+
+  static String labelsAsJson(Map<String, ? extends @Nullable String> labels) {
+    var json = new StringJoiner(",", "{", "}");
+    labels.forEach(
+        (name, value) ->
+            json.add(Json.quoted(name) + ':' + (value == null ? "null" : Json.quoted(value))));
+    return Json.checked(json.toString(), '{');
+  }
+
+  CompletableFuture<Void> order(String method, String board, String rest) {
+    return queries.http(board, method, "/v1/boards/" + board + rest, "").thenAccept(done -> {});
+  }
+
+  CompletableFuture<BoardPage> boards(BoardFilter filter) {
+    var path =
+        new StringBuilder(
+            "/v1/boards?match=" + encoded(filter.match()) + "&limit=" + filter.limit());
+    path.append("&deleted=")
+        .append(filter.includesDeleted())
+        .append("&after=")
+        .append(encoded(filter.after()));
+    filter
+        .labels()
+        .forEach((name, value) -> path.append("&label=").append(encoded(name + ':' + value)));
+    return queries
+        .http(ANY_BOARD, "GET", path.toString(), "")
+        .thenApply(
+            page ->
+                new BoardPage(
+                    page.parts.stream()
+                        .map(
+                            it ->
+                                new BoardPage.Board(
+                                    it.board, it.app, it.seq, it.bytes, it.labels, it.isDeleted))
+                        .toList(),
+                    Optional.of(page.nextBoard).filter(next -> !next.isEmpty()),
+                    page.unavailable));
+  }
+
+  CompletableFuture<Matches> search(String parameter, String value, String glob) {
+    return queries
+        .http(
+            ANY_BOARD,
+            "GET",
+            "/v1/search?" + parameter + '=' + encoded(value) + "&match=" + encoded(glob),
+            "")
+        .thenApply(
+            found ->
+                new Matches(
+                    found.parts.stream()
+                        .map(it -> new Matches.Match(it.board, it.seq, it.call))
+                        .toList(),
+                    found.isSettled,
+                    found.isTruncated,
+                    found.unavailable));
+  }
+
+  CompletableFuture<Changes> changes(Feed feed, @Nullable String cursor, long waitMillis) {
+    long startNanos = environment.nanos();
+    String body =
+        "{\"boards\":"
+            + Json.quoted(feed.boards())
+            + (",\"part\":[" + feed.part() + ',' + feed.parts() + ']')
+            + (feed.startsNow() ? ",\"start\":\"now\"" : "")
+            + (cursor == null ? "" : ",\"cursor\":" + Json.quoted(cursor))
+            + (",\"waitMs\":" + Math.min(waitMillis, MAX_WAIT_MILLIS) + '}');
+    return queries
+        .http(ANY_BOARD, "POST", "/v1/changes", body)
+        .thenCompose(
+            page -> {
+              long leftMillis = waitMillis - NANOSECONDS.toMillis(environment.nanos() - startNanos);
+              if (page.parts.isEmpty() && leftMillis > 0) {
+                return changes(feed, page.cursor, leftMillis);
+              }
+              List<Changes.Change> events =
+                  page.parts.stream().flatMap(it -> Stream.ofNullable(changeOf(it))).toList();
+              return CompletableFuture.completedFuture(
+                  new Changes(events, page.cursor, page.behind, page.unavailable));
+            });
+  }
+
+  private static Changes.@Nullable Change changeOf(ServerMessage event) {
+    return switch (event.type) {
+      case "edit" -> new Changes.Edited(event.toApplied());
+      case "created", "snapshot" ->
+          new Changes.State(
+              event.board,
+              event.reason.isEmpty() ? event.type : event.reason,
+              event.app,
+              event.seq,
+              event.hash,
+              event.state);
+      case "deleted", "undeleted" -> new Changes.Deleted(event.board, event.type.equals("deleted"));
+      case "purged" -> new Changes.Purged(event.board);
+      default -> null;
+    };
+  }
+
+  private static String encoded(String text) {
+    return URLEncoder.encode(text, UTF_8);
+  }
+}
