@@ -70,6 +70,10 @@ test("a new board is found at once, and a deleted one is not shown as well", asy
   await page.getByRole("option", { name: "Brand New" }).click();
   await expect(region(page, "Board")).toContainText(/Brand New.*Member/);
 
+  await api("DELETE", `/v1/boards/${board}`);
+  await expect(region(page, "Board")).toContainText("This board is deleted");
+  await expect(region(page, "Board").locator(".good")).toHaveCount(0);
+
   await api("DELETE", `/v1/boards/${board}?purge=true`);
   await expect(region(page, "Board")).toContainText("There is no such board");
   await expect(region(page, "Board").locator(".good")).toHaveCount(0);

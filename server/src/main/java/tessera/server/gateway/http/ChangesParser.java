@@ -74,7 +74,8 @@ final class ChangesParser {
   }
 
   private BoardSelection.Part part() {
-    if (!body.hasNonNull("part")) {
+    // Generated clients send an empty list for one that was not set.
+    if (!body.hasNonNull("part") || (body.get("part").isArray() && body.get("part").isEmpty())) {
       return BoardSelection.Part.WHOLE;
     }
     JsonNode index = body.get("part").path(0);

@@ -1,0 +1,25 @@
+# The feed's cursor lists every board, and one replica judges each place
+
+**Decision:** a cursor holds each board's name, era, `seq` and stage. Servers keep nothing for a consumer. A survey of heads only says where to look, and one replica both checks a place and reads the edits after it. The list of boards and search use the same survey.
+
+## The problem
+
+A consumer that stores its cursor with its rows must miss and repeat nothing, on thousands of boards that have no common order. A name and a `seq` do not identify a place: a purge and a new board of the same name, `accept-loss` and a restore all use the same numbers again for other edits. An earlier attempt ended with a wrong answer that was never fixed.
+
+## The options
+
+| Option | Result |
+| --- | --- |
+| One log of all changes | Not built. Every edit would pay for it, even with no consumer. |
+| Cursors stored on servers | Not built. They would be lost or rolled back by just the events that they must survive. |
+| Compare the cursor with surveyed heads, and then read the history | Rejected. The board can be replaced between the two steps, and its new edits would follow the old ones without a `jump`. |
+| The heads are a hint, and the replica that reads also judges the era | Chosen. A stale head can delay an event, but cannot produce a wrong one. |
+
+## Details that matter
+
+- **An empty page needs a survey that began after the request.** Otherwise "nothing new" could predate an edit that the consumer has seen confirmed.
+- **Each server that is asked keeps its own table of heads,** and surveys only while it is asked, every 25 to 500 ms by the fleet's size. One keeper for each zone would save messages with many consumers, but adds a hop and a failover. Labels travel only when their digest changes.
+- **`undeleted` follows the edits,** like `deleted`, because only the latest condition is known.
+- **Search takes candidates from the survey, confirms them with default reads, and repeats until two rounds agree.** One round can see a moving ship twice or not at all.
+
+`FeedSwarmTest` compares consumers with the simulator's reference under faults (`TrueFeeds`). Its first 100 seeds gave 7,125 edits, 248 creations, 315 deletions, 61 purges and 40 jumps.
