@@ -46,7 +46,7 @@ export function BoardCard({ id, route, source, pollMs, onSearch }: Props) {
             ? "There is no such board. It may have been deleted."
             : `Its replicas can’t be asked now: ${problem}`}
         </p>
-      ) : report?.entry.deleted ? (
+      ) : report?.entry.state === "deleted" ? (
         <p className="notice warn">This board is deleted. Open the plan to bring it back.</p>
       ) : report ? (
         <Replicas report={report} isOld={age.overdue} />

@@ -52,7 +52,7 @@ export interface Trouble {
 }
 
 export interface BoardReport {
-  readonly entry: { readonly roster: readonly string[]; readonly deleted?: boolean };
+  readonly entry: { readonly roster: readonly string[]; readonly state?: string };
   readonly view: number;
   readonly sequencer: string | null;
   readonly replicas: readonly {

@@ -25,7 +25,8 @@ export function BoardSearch({ prompt, except, onPick, onClose }: Props) {
     const labelled = listed.filter(
       (it) => text && labelsOf(it).some((label) => label.toLowerCase().includes(text)),
     );
-    const deleted = listed.filter((it) => it.deleted).map((it) => it.board);
+    // Deleted boards are shown only to somebody who looks for them.
+    const deleted = listed.filter((it) => text && it.deleted).map((it) => it.board);
     const all = [
       ...search(ids ?? [], query),
       ...labelled.map((it) => it.board),
@@ -35,7 +36,7 @@ export function BoardSearch({ prompt, except, onPick, onClose }: Props) {
   }, [ids, marked, query, except]);
   // The placement is newer than the listing, and has no deleted board.
   const isDeleted = (id: string) => marked.get(id)?.deleted && !ids?.includes(id);
-  const total = useMemo(() => new Set([...(ids ?? []), ...marked.keys()]).size, [ids, marked]);
+  const total = useMemo(() => new Set([...(ids ?? []), ...found]).size, [ids, found]);
   return (
     <Picker
       {...{ prompt, query, found, onPick, onClose }}
