@@ -23,3 +23,17 @@ A consumer that stores its cursor with its rows must miss and repeat nothing, on
 - **Search takes candidates from the survey, confirms them with default reads, and repeats until two rounds agree.** One round can see a moving ship twice or not at all.
 
 `FeedSwarmTest` compares consumers with the simulator's reference under faults (`TrueFeeds`). Its first 100 seeds gave 7,125 edits, 248 creations, 315 deletions, 61 purges and 40 jumps.
+
+## Measured
+
+Five servers shared three cores, without the optimising compiler. Each board had three replicas and one call, and there was no other load. Times are over HTTP, in ms.
+
+| | 10 boards | 3,000 boards | target |
+| --- | --- | --- | --- |
+| A page of the list | 11–38 | 7–46 | 200 |
+| A search with one match | 38–44 | 178–202 | 1,500 |
+| A search that matches every board | 47–83 | 224–289 | 1,500 |
+| From a confirmed edit to a waiting consumer | 10–75 | 28–162 | 2,000 |
+| Reading the whole feed from the start | 66–101 | 2,000–2,800 | |
+
+The cursor of 3,000 boards had 8.9 kB. A command adds about a second, mostly to start Java. We have not measured these under load.
