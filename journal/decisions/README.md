@@ -37,6 +37,7 @@
 - [A token expires by the later of two clocks](expiry-by-the-fleets-clock.md)
 - [A failed read is not data](failed-reads.md)
 - [How the benchmark injects faults and judges the results](faults-from-outside.md)
+- [The feed's cursor lists every board, and one replica judges each place](feed-of-changes.md)
 - [Cascading view changes when CPU is short](flush-storms.md)
 - [What changed in each format](format-history.md)
 - [Detecting changes to the wire and disk formats](format-versions.md)
@@ -132,6 +133,7 @@
 - [Checking real servers while rosters change](torturing-rosters.md)
 - [A compiler that is trained on failures](trained-compiler.md)
 - [Apps that keep `seq` and do not say so](undeclared-versions.md)
+- [A deletion is a mark in the board's own log](undoable-deletion.md)
 - [A request with an unknown field is refused](unknown-fields.md)
 - [Disk format 8 is no longer read](unreleased-formats.md)
 - [Typing belongs to the page, and follows the board](unsaved-typing.md)
