@@ -31,8 +31,9 @@ Three servers and the client shared three cores. The times are over HTTP, in mil
 | Board | `?seq=` | `?asOf=` | Diff to a past state | CSV |
 | --- | --- | --- | --- | --- |
 | 200 calls, 29 KB, 16,000 edits (200 reads) | 10 / 26 | 11 / 25 | 14 / 28 | 3 |
-| 10,000 calls, 1.5 MB (12 reads) | 192 / 440 | 105 / 246 | 155, and 549 in a second run | 65 |
-| 16 MB of random notes, edits of 1,000 operations (12 reads) | 1,080 / 3,872 | 2,306 / 4,149 | 3,850 / 4,106 | 262 |
+| 10,000 calls, 1.5 MB (12 reads) | 192 / 440, later 271 / 643 | 105 / 246, later 142 / 470 | 155, later 549 and 619 | 65, later 96 |
+| 16 MB of random notes, 16,000 edits of 5 operations (12 reads) | 1,072 / 1,828 | 705 / 1,197 | 1,379 / 1,381 | 290 |
+| The same, with edits of 1,000 operations (12 reads) | 1,080 / 3,872 | 2,306 / 4,149 | 3,850 / 4,106 | 262 |
 
 **The last row misses the 2 s.** Up to 600,000 operations lie between two of its bases, and each one hashes a call of 1.5 KB again. Closer bases would mend that, but each is 12 MB on every member's disk.
 
