@@ -29,7 +29,7 @@ Throwaway prototypes, without recovery, gave these medians at 30,000 edits/s wit
 | each lane's log is one self-marking write | 2.4 to 2.6 | It needs a ring and a replay too, since a mark must lie in another file. A second lane still costs a sync. |
 | **one front log for the server** | 1.9 | |
 
-The first table also shows that a direct write saves only 0.03 ms for nine writers. So the front log needs no special IO, and its
+The first table also shows that a direct write saves only 0.03 ms for nine writers. So the front log can do without special IO, and its
 two files are the two segments of an ordinary `FileDisk`. That gave it every guard of the log's files for nothing: second names,
 `FileGuard`, the check after each sync, the wait for room, the verdict on bad sectors, a boot mark, and the simulated disk's faults.
 
@@ -48,6 +48,52 @@ two files are the two segments of an ordinary `FileDisk`. That gave it every gua
 - **The boot mark makes a copy old, and not damaged,** as the lanes' marks do.
 - **An image that ends with a lost write includes the front log,** which then stays closed until the image is gone. Keeping its files
   aside would have needed another kind of image. That server is as slow as before, and has a bad disk anyway.
+
+## Who writes it
+
+The first version had only a writer thread, on the guess that the kernel's own workers would wait for a core just as long. That
+was wrong. Switches in nine running servers gave these windows of 4 s, as p50/p99 in ms, in the two runs that had a calm host.
+
+| | 30,000/s | 75,000/s |
+| --- | --- | --- |
+| no front log | 5.4/20 | 17/64 |
+| a writer thread | 3.0/14 | 11/61 · 21/130 |
+| unpaced lanes, and no front log | 4.7/17 | |
+| unpaced lanes, and a writer thread | 2.5/18 | 7.8/85 |
+| that, with a short time slice; with a high priority | 2.6/43; not run | 20/76; 5.8/105 |
+| that, with direct writes | 2.35/17 | 4.1/37, with a short slice |
+| **unpaced lanes submit the write and poll** | 2.04/11 | 3.3/34 |
+
+Four more runs had a starved host. Polling was the best there too at 75,000/s (3.8/25 and 6.0/47), and unpaced lanes twice fell
+seconds behind at 30,000/s, once while they polled.
+
+So lanes with cores of their own use `io_submit` (`PolledWriter`), on Java 22, x86-64, and ext4 or XFS. All others keep the thread.
+A polled write is followed by a check of the file's inode and size, and anything unusual is repeated by the thread. It does not
+notice a file that is overwritten in place, which a start would then find as a gap. `io_submit` blocks on a frozen file system,
+and peers then see a paused lane.
+
+## The gain
+
+Three alternating runs of `bench/curve` with nine pinned servers on 32 cores, of one commit with and without the front log.
+The host withheld more time from the runs without it, so the second pair is the fairest.
+
+| | without, p50/p99 in ms | with | CPU an edit, without | with |
+| --- | --- | --- | --- | --- |
+| 30,000/s | 7.9/55 · 6.8/58 · 10.2/54 | 2.08/16 · 1.94/12 · 1.97/11 | 537 to 582 µs | 738 to 757 |
+| 75,000/s | 44/348 · 19/182 · 24/175 | 5.3/41 · 5.3/69 · 5.7/56 | 182 to 251 | 280 to 318 |
+
+The CPU includes the lanes' polling, which now goes on while a write is under way. The highest rate was not measured.
+Three one-core servers on a busy machine lost nothing: 2,648 and 2,935 µs an edit against 2,771 and 2,906 at 560 edits/s, and
+654 and 658 against 653 and 641 at 3,000.
+
+## Testing it
+
+Random seeds have a front log in 23 of 29 cases. Seven planted bugs, named `front-*`, are all caught.
+Three servers on ext4 loop devices were shut down together without a flush eleven times, under the torture's load, with the thread
+and with polling. No confirmed edit was lost, and no start found damage. That drops the page cache, but not a device's own cache.
+
+Two faults were found late. A job that emptied only a lane's segments went unnoticed for up to 100 ms of confirmations, so that
+segment is now checked after each front write. And a replay cannot move a batch to fit a larger write unit, which is a known issue.
 
 ## What it costs
 
