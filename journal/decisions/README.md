@@ -23,6 +23,7 @@
 - [The Java client and the load generator](client-and-bench.md)
 - [Starting a whole fleet at once](cold-start.md)
 - [Connected majorities that still wait](connected-majorities-that-wait.md)
+- [An image without a daemon](container-image.md)
 - [Followers apply edits in batches, and the worker thread is gone](deferred-delivery.md)
 - [When a backup may delete the file that it replaces](deleting-backups.md)
 - [After a failure, boards with waiting clients change views first](demand.md)
