@@ -11,7 +11,7 @@ Java 25 can store the profiles of methods in an ahead-of-time cache. A prototype
 ## The design
 
 `Training` runs four servers with 300 boards, and goes from step to step by the count of confirmed edits, so that a slow machine records the same. A peer is paused, another is killed and catches up, and the recorded server is paused and then stopped in order.
-It took 37 s on five busy cores. With a limit of 1, a path that the training missed costs its method one recompilation. TLS, users' apps and pinned lanes are such paths.
+It took 37 s on five busy cores, and 125 s on two. With a limit of 1, a path that the training missed costs its method one recompilation. TLS, users' apps and pinned lanes are such paths.
 
 - **A trial run of the JVM decides whether the cache is used.** The JVM drops an unsuitable cache without a word, and limits of 1 without it had made a failover take over 10 s. The trial adds 0.1 s to a start.
 - **A checkout trains at its first build,** and afterwards only for `prepare` and `bench`. A rebuild after an edit takes no longer than before, and a server's start never waits for a training.
