@@ -49,3 +49,4 @@ So the limits gain 5 to 8%, and the cache alone nothing once a server is warm. T
 Without a cache it kept the eight shared cores of nine servers full for over a minute.
 
 In a pause, a trained server discarded 28 to 42 compiled methods and an untrained one 14 to 49. In a kill it was up to 18 against 12.
+The training has no wiped disk. In one run each, that discarded 38 to 40 methods against 43 to 55, and the longest wait was 901 ms against 1,044.
