@@ -21,6 +21,16 @@ final class AuditedRoutesTest {
       Map.of("app", "'json'", "replicas", "3", "confirm", "true", "retainDays", "9");
   private static final String LIST_BOARDS = "\0\0";
 
+  /** These read, or change only a board's contents, which its history records. */
+  private static final List<String> UNRECORDED =
+      List.of(
+          "/v1/edits",
+          "/v1/boards/north/revert",
+          "/v1/reads",
+          "/v1/diffs",
+          "/v1/changes",
+          "/v1/ok-to-stop");
+
   @AutoClose private final FakeServer server = new FakeServer();
 
   /** It goes through the table of routes, so that a new one can't go unrecorded by mistake. */
@@ -28,8 +38,7 @@ final class AuditedRoutesTest {
   void everyRouteThatChangesAnythingButABoardsContentsIsRecorded() throws Exception {
     for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
       String path = route.path().pattern().replace("([^/]*)", "north");
-      if (!route.method().equals(HttpMethod.GET)
-          && !List.of("/v1/edits", "/v1/reads", "/v1/ok-to-stop").contains(path)) {
+      if (!route.method().equals(HttpMethod.GET) && !UNRECORDED.contains(path)) {
         var values = new HashMap<>(VALUES);
         values.put("servers", route.method().equals(HttpMethod.PUT) ? "[]" : "['s1']");
         String body =

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,10 @@ import tessera.server.testing.Socket;
 
 /** Attacks on a gateway by pages of other sites, and by bearers of small or spent tokens. */
 final class SecurityConfigTest {
+  /** The routes that answer anyone with the boards that they may read, and a query for each. */
+  private static final Map<String, String> SELECTING =
+      Map.of("/v1/boards", "", "/v1/changes", "", "/v1/search", "?vessel=Aurora");
+
   private static final String WATCH = "{'type':'watch','ref':1,'board':'north'}";
   private static final String UPGRADE =
       "GET /v1/ws HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
@@ -136,15 +141,36 @@ final class SecurityConfigTest {
             "/v1/cluster", "/v1/placement", "/v1/openapi.json", "/healthz", "/readyz", "/v1/ws");
     for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
       String path = route.path().pattern().replace("([^/]*)", "north");
-      if (!open.contains(path) && !route.path().matcher("/").matches()) {
+      if (!open.contains(path)
+          && !SELECTING.containsKey(path)
+          && !route.path().matcher("/").matches()) {
         String body =
-            path.equals("/v1/reads")
-                ? "{'boards':['north']}"
-                : "{'client':'c','n':1,'boards':{'north':[]}}";
+            switch (path) {
+              case "/v1/reads" -> "{'boards':['north']}";
+              case "/v1/diffs" -> "{'from':{'board':'north'},'to':{'state':{}}}";
+              default -> "{'client':'c','n':1,'boards':{'north':[]}}";
+            };
         assertThat(nobody.send(route.method().name(), path, body).code()).as(path).isEqualTo(403);
       }
     }
     assertThat(server.requests).isEmpty();
+  }
+
+  @Test
+  void aRouteOverAllBoardsSelectsNoneForATokenWithoutRights() throws Exception {
+    Http nobody = server.as(new Rights("nobody", false, List.of(), List.of(), Long.MAX_VALUE / 2));
+    for (HttpRoutes.Route route : HttpRoutes.ROUTES) {
+      String path = route.path().pattern();
+      if (SELECTING.containsKey(path)) {
+        String body = path.equals("/v1/changes") ? "{'boards':'*'}" : "";
+        nobody.send(route.method().name(), path + SELECTING.get(path), body);
+      }
+    }
+
+    assertThat(server.requests)
+        .hasSize(SELECTING.size())
+        .extracting("selection.readable")
+        .containsOnly(List.of());
   }
 
   @Test
