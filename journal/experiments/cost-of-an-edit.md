@@ -84,7 +84,7 @@ The gains are estimates from the profile.
 
 ## Keeping it
 
-`EditCostsTest` counts the syncs, datagrams and bytes of an edit and of a move on nine simulated servers. Its JVM removes no allocations, so the count repeats to within a byte, with either compiler. Java 17 and 25 differ by 1%.
+`EditCostsTest` counts the syncs, datagrams and bytes of an edit and of a move on nine simulated servers with front logs and jumbo frames. Its JVM removes no allocations, so the count repeats to within a byte, with either compiler. Java 17 and 25 differ by 1%.
 
 ## A bug on the way
 

@@ -55,13 +55,27 @@ final class LockstepCluster implements AutoCloseable {
   }
 
   LockstepCluster(FleetTrial.Plan plan, int seeds, SplittableRandom random) {
+    this(plan, seeds, random, false);
+  }
+
+  /** Returns a cluster whose machines have front logs and jumbo frames. */
+  static LockstepCluster ofModernMachines(FleetTrial.Plan plan, SplittableRandom random) {
+    return new LockstepCluster(plan, ZONES, random, true);
+  }
+
+  private LockstepCluster(
+      FleetTrial.Plan plan, int seeds, SplittableRandom random, boolean isModern) {
     this.pool = new ForkJoinPool(plan.threads());
     this.seeds = seeds;
     var byAddress = new HashMap<Address, SimulatedMachine>();
     for (int i = 0; i < plan.servers(); i++) {
       var machine =
           new SimulatedMachine(
-              config(i, plan, seeds), to -> requireNonNull(byAddress.get(to)), random, plan.seed());
+              config(i, plan, seeds),
+              to -> requireNonNull(byAddress.get(to)),
+              random,
+              plan.seed(),
+              isModern);
       machines.add(machine);
       byAddress.put(address(i), machine);
       byId.put(machine.id(), machine);

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 import tessera.archive.Archive;
@@ -23,6 +24,7 @@ import tessera.archive.ArchiveFolder;
 import tessera.archive.ArchiveSettings;
 import tessera.archive.SharedRoom;
 import tessera.group.GroupNode;
+import tessera.log.FrontLog;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
 import tessera.runtime.Front;
@@ -134,6 +136,30 @@ public final class SimulatedDisk implements Disk {
   @Override
   public SimulatedBootMark bootMark() {
     return bootMark;
+  }
+
+  /** Returns a process's front log, whose files are on this disk. */
+  public FrontLog newFrontLog(LogSettings settings, RandomGenerator ofProcess, LongSupplier clock) {
+    return new FrontLog(
+        this,
+        settings,
+        ofProcess,
+        new FrontLog.Writer() {
+          @Override
+          public long nanos() {
+            return clock.getAsLong();
+          }
+
+          @Override
+          public void write(long file, int offset, byte[] buffer, int length, Runnable synced) {
+            writeFrom(file, offset, buffer, length, synced);
+          }
+
+          @Override
+          public void after(long nanos, Runnable action) {
+            afterUnlessCrashed(nanos, action);
+          }
+        });
   }
 
   /** Sets the front log that a log on this disk finds when it is next opened. */

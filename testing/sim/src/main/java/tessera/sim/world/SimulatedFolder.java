@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import tessera.log.FrontLog;
 import tessera.log.LogSettings;
 import tessera.runtime.Front;
 
@@ -42,7 +41,7 @@ public final class SimulatedFolder {
   void openFront(IntFunction<Consumer<Runnable>> inboxes) {
     front.ifPresent(
         files -> {
-          var shared = new FrontLog(files, log, world.newRandom(), new ProcessWriter(files));
+          var shared = files.newFrontLog(log, world.newRandom(), world::nanos);
           for (int lane = 0; lane < lanes; lane++) {
             disk(lane).use(shared.addLane(inboxes.apply(lane)));
           }
@@ -52,29 +51,6 @@ public final class SimulatedFolder {
   /** No later start reads what the front log had before. */
   void onFrontOpen() {
     front.ifPresent(SimulatedDisk::forgetDamage);
-  }
-
-  private final class ProcessWriter implements FrontLog.Writer {
-    private final SimulatedDisk files;
-
-    ProcessWriter(SimulatedDisk files) {
-      this.files = files;
-    }
-
-    @Override
-    public long nanos() {
-      return world.nanos();
-    }
-
-    @Override
-    public void write(long file, int offset, byte[] buffer, int length, Runnable synced) {
-      files.writeFrom(file, offset, buffer, length, synced);
-    }
-
-    @Override
-    public void after(long nanos, Runnable action) {
-      files.afterUnlessCrashed(nanos, action);
-    }
   }
 
   public Optional<SimulatedDisk> front() {

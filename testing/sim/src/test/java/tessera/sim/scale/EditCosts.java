@@ -10,7 +10,7 @@ import java.util.function.ToLongFunction;
  * the peak's rosters and uneven rates, and each has a watcher. Every answer is checked.
  *
  * <p>The allocated bytes are those of the servers' turns. They include the archive and the
- * simulated disk, but no gateway.
+ * simulated disk, but no gateway. The servers have front logs and jumbo frames.
  */
 final class EditCosts {
   private static final int SERVERS = 9;
@@ -39,7 +39,7 @@ final class EditCosts {
   public static void main(String[] unused) {
     var plan = new FleetTrial.Plan(SERVERS, PeakWorkload.BOARDS_PER_SERVER, 3, 0, 1, 1, SERVERS);
     var random = new SplittableRandom(plan.seed());
-    try (var fleet = new LockstepCluster(plan, random.split())) {
+    try (var fleet = LockstepCluster.ofModernMachines(plan, random.split())) {
       System.out.print(new EditCosts(fleet, random).measure());
     }
   }
