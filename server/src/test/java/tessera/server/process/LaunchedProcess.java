@@ -41,6 +41,8 @@ record LaunchedProcess(Process process, Path outFile, Path errFile) implements A
         .put("TESSERA_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx512m " + javaOptions);
     // So small a heap would get one lane, whereas most real servers have several.
     builder.environment().putIfAbsent("TESSERA_LANES", "2");
+    // Otherwise the speed of the machine would decide whether a killed server is still a member.
+    builder.environment().putIfAbsent("TESSERA_STAND_IN_AFTER", "300");
     builder.environment().put("XDG_STATE_HOME", dir.resolve("state").toString());
     return new LaunchedProcess(
         builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start(), out, err);
