@@ -96,7 +96,6 @@ record LaunchedProcess(Process process, Path outFile, Path errFile) implements A
     return process.isAlive();
   }
 
-  /** kill -9. */
   /** Returns the version of the Java that the launcher has chosen. */
   int javaVersion() throws IOException {
     Path java = Path.of(process.info().command().orElseThrow());
@@ -104,8 +103,11 @@ record LaunchedProcess(Process process, Path outFile, Path errFile) implements A
     return Integer.parseInt(release.replaceFirst("(?s).*JAVA_VERSION=\"(\\d+).*", "$1"));
   }
 
+  /** Works like kill -9. After the end, {@code onExit} would wait for whoever has that id now. */
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 }
