@@ -353,12 +353,31 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
       } else if (board == null || board.isClosing() || !board.fits(settings)) {
         fail(RoutingRefusals.overloaded("the board was deleted or resized meanwhile"));
       } else if (board.isNotedDeleted()) {
-        finish(Answer.Invalid.existsDeleted(board.name()));
+        confirmDeletion(board);
       } else if (board.founding() == null) {
         finish(new Answer.Created(fresh));
       } else {
         boardBootstrap.follow(board);
       }
+    }
+
+    /** The directory's note may be older than an undeletion, so only the board can tell. */
+    private void confirmDeletion(BoardEntry board) {
+      asking = true;
+      router.submit(
+          new Route(board.name(), board.group(), board.roster()),
+          new CatalogRequest.ReadMarks(board.name()),
+          deadlineNanos,
+          reply -> {
+            asking = false;
+            if (reply.answer() instanceof CatalogAnswer.Marks) {
+              onBoardAnswered(reply.answer());
+            } else if (reply.answer() instanceof Answer.Refused refused) {
+              fail(refused);
+            } else {
+              fail(RoutingRefusals.overloaded("the board could not say whether it is deleted"));
+            }
+          });
     }
 
     private void ask() {
