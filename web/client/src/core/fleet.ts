@@ -18,6 +18,8 @@ import {
 const AVOID_MILLIS = 5_000;
 /** How long hints do not lead back to a server that a board left because it was overloaded. */
 const AVOID_OVERLOADED_MILLIS = 2_000;
+/** How long a server that is slow to listen is avoided. */
+const SHUN_MILLIS = 10_000;
 /** A request that fails for less than this is probably waiting for an ordinary failover. */
 const REDIAL_AFTER_MILLIS = 2_000;
 /** The least time between two connections to one URL, if the first one is still open. */
@@ -89,6 +91,7 @@ export class Fleet implements LinkOwner, Home {
   #serverMinusLocalMillis: number | undefined;
   #wallMinusLocalMillis = 0;
   #discoveredAt = Number.NEGATIVE_INFINITY;
+  #shunsUntil = Number.NEGATIVE_INFINITY;
   #isPresenting = false;
 
   constructor(environment: Environment, credentials: Credentials, settings: FleetSettings) {
@@ -345,6 +348,22 @@ export class Fleet implements LinkOwner, Home {
       this.#nextDialAt = this.environment.now() + this.#reconnects.onFailure();
     if (known.isDirect) this.#dialBalancer();
     this.connection.invalidate();
+  }
+
+  /**
+   * Leaves the server, but only one at a time. If more are late, the cause is this client's
+   * network or the fleet's load, and moving would only add work.
+   */
+  onLatePong(link: Link): void {
+    const known = this.#byUrl.get(link.server.url);
+    const now = this.environment.now();
+    if (known?.link !== link || !known.isDirect || now < this.#shunsUntil) return;
+    const others = this.#known().filter((it) => it !== known && it.isDirect);
+    const well = others.filter((it) => !this.#isAvoided(it) && !it.link?.isLate());
+    if (2 * well.length <= others.length) return;
+    this.#shunsUntil = now + SHUN_MILLIS;
+    link.close("unreachable", `${link.server.name} answers late`);
+    known.avoidedUntil = this.#shunsUntil;
   }
 
   /**

@@ -1,5 +1,6 @@
 import type { Server } from "./api.ts";
 import type { Environment, Socket } from "./environment.ts";
+import { PongTimer } from "./pong-timer.ts";
 import type { Answer, Denial, Event, Message, Request } from "./wire.ts";
 
 const TICK_MILLIS = 100;
@@ -16,6 +17,10 @@ const LINGER_TICKS = 300;
  * to 5 s. A longer wait would not help, since TCP retries at ever longer intervals.
  */
 const DIAL_TICKS = 100;
+/** A request that has waited for this long is worth a ping, even if the server is talking. */
+const LATE_CALL_TICKS = 2;
+/** Requests of this size in all do not explain a late pong. */
+const SMALL_UPLOAD_CHARS = 4_000;
 const UNHEEDED_REF = 0;
 
 export interface LinkOwner {
@@ -23,6 +28,8 @@ export interface LinkOwner {
   onTime(serverMillis: number): void;
   /** Called when the link becomes silent, recovers, starts to leave, or closes. */
   onHealth(link: Link): void;
+  /** The server talks, but is slow to listen. */
+  onLatePong(link: Link): void;
 }
 
 /** A watch that the link's server has accepted. */
@@ -77,6 +84,9 @@ export class Link {
   #heardTick = 0;
   /** How long the server took for its latest answer, or is known to have taken so far. */
   #answerTicks = 0;
+  /** The quickest that the server has answered, which is taken for the network's round trip. */
+  #roundTripTicks = 0;
+  readonly #pongTimer = new PongTimer();
   #usedTick = 0;
   /** The tick at which the unanswered ping, or the first hello, was sent. */
   #pingedTick: number | undefined = 0;
@@ -112,6 +122,12 @@ export class Link {
   /** Whether it has worked, and is silent now. */
   hasFallenSilent(): boolean {
     return this.#greeted && this.health === "silent";
+  }
+
+  /** Whether the server's latest answer was late, or its next one is. */
+  isLate(): boolean {
+    const ticks = Math.max(this.#answerTicks, this.#oldestCallTicks());
+    return ticks >= LATE_CALL_TICKS + this.#distanceTicks();
   }
 
   /** Never rejects: a lost connection is `unknown`, or `refused` if nothing was sent. */
@@ -208,6 +224,8 @@ export class Link {
   }
 
   #onMessage(message: Message): void {
+    const ref = message.type === "answer" ? message.ref : undefined;
+    if (ref !== UNHEEDED_REF) this.#pongTimer.onMessage(ref, this.#ticks);
     if (message.type === "leaving") {
       this.retire("leaving", `${this.server.name} is stopping`);
       return;
@@ -224,6 +242,7 @@ export class Link {
     this.#answerTicks = call
       ? this.#ticks - call.sinceTick
       : Math.max(this.#answerTicks, this.#oldestCallTicks());
+    if (call) this.#roundTripTicks = Math.min(this.#roundTripTicks, this.#answerTicks);
     if (token !== undefined) {
       this.#onHello(token, message);
     } else if (message.status === "invalid" && message.reason === "unauthorized") {
@@ -240,6 +259,8 @@ export class Link {
       this.close(answer.reason === "revoked" ? "unauthorized" : answer.reason, answer.message);
     } else if (!this.#greeted) {
       this.#greeted = true;
+      // Connecting, upgrading and the hello take a round trip each.
+      this.#roundTripTicks = Math.ceil(this.#ticks / 3);
       this.knowsFollows = "follows" in answer && answer.follows === true;
       this.health = "ready";
       for (const [ref, call] of this.#calls) this.#send(ref, call.request);
@@ -257,16 +278,39 @@ export class Link {
 
     if (isUnused || isOverdue || (!this.#opened && now > DIAL_TICKS)) {
       this.close();
+    } else if (this.#pongTimer.isLate(now, this.#distanceTicks())) {
+      this.#pongTimer.stop();
+      if (this.health === "ready") this.#owner.onLatePong(this);
     } else if (this.#pingedTick === undefined) {
       if (now - this.#heardTick >= this.#ticksBeforePing()) {
         this.#pingedTick = now;
         this.tell({ type: "ping" });
+      } else if (this.#isWorthAProbe()) {
+        this.#pongTimer.start(++this.#lastRef, now);
+        this.#send(this.#lastRef, { type: "ping" });
       }
     } else if (now - this.#pingedTick >= this.#ticksForPong() && this.health !== "silent") {
       if (this.#carriesLargeMessage()) return;
       this.#giveUp("silent", "unreachable", `${this.server.name} is silent`);
     }
   };
+
+  /** A server behind a narrow or lossy link is never silent. */
+  #isWorthAProbe(): boolean {
+    const isLate = this.#oldestCallTicks() >= LATE_CALL_TICKS + this.#distanceTicks();
+    if (!isLate || !this.#greeted || !this.#pongTimer.mayStart(this.#ticks)) return false;
+    // A ping behind a large upload would say more about this client's own link.
+    let chars = 0;
+    return [...this.#calls.values()].every(({ request }) => {
+      chars += JSON.stringify(request).length;
+      return chars <= SMALL_UPLOAD_CHARS;
+    });
+  }
+
+  #distanceTicks(): number {
+    // The quickest answer may span one tick, so that tick does not count.
+    return 2 * Math.max(0, this.#roundTripTicks - 1);
+  }
 
   /** A server that answers within a tick, and owes only small answers, is given up sooner. */
   #ticksForPong(): number {

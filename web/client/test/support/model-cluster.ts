@@ -83,6 +83,8 @@ export class ModelCluster {
   dialMillis = 1;
   /** How long a request is on its way. */
   uplinkMillis = 1;
+  /** How much longer requests take to get into each server, as behind a narrow link. */
+  readonly inputMillis: Record<ServerName, number> = { s1: 0, s2: 0, s3: 0 };
   /** How fast a client's uplink is, which all of its connections share. */
   uplinkBytesPerMilli = Number.POSITIVE_INFINITY;
   /** How long a message that holds a board's state keeps its connection busy. */
@@ -206,7 +208,8 @@ export class ModelCluster {
           Math.max(now, this.#uplinkFreeAt) + text.length / this.uplinkBytesPerMilli;
         const arrive = () =>
           this.#onRequest(connection, { ...JSON.parse(inbox.shift() ?? ""), server });
-        this.#whenRunning(connection, arrive, this.uplinkMillis + (this.#uplinkFreeAt - now));
+        const millis = this.uplinkMillis + this.inputMillis[server] + (this.#uplinkFreeAt - now);
+        this.#whenRunning(connection, arrive, millis);
       },
       close: () => this.#break(connection),
     };

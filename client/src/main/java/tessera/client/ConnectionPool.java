@@ -264,7 +264,11 @@ final class ConnectionPool implements ServerLink.Owner {
     if (link.isSilent()) {
       return 0;
     }
-    boolean mayRefuse = link.hasRefusedLately() || link.server().seemsCutOff(environment.nanos());
+    long nowNanos = environment.nanos();
+    boolean mayRefuse =
+        link.hasRefusedLately()
+            || link.server().seemsCutOff(nowNanos)
+            || link.server().isShunned(nowNanos);
     return (mayRefuse ? 1 : 3) + (routingTable.holds(link.server(), board) ? 1 : 0);
   }
 
@@ -284,6 +288,15 @@ final class ConnectionPool implements ServerLink.Owner {
     open.remove(link.server(), link);
     leaving.add(link);
     link.server().onLeaving(environment.nanos());
+  }
+
+  @Override
+  public void onLatePong(ServerLink link) {
+    // If most servers keep this session waiting, the fleet is busy, and moving would only add work.
+    long late = open.values().stream().filter(it -> !it.equals(link) && it.isLate()).count();
+    if (late == 0 || 2 * late < open.size() - 1) {
+      routingTable.shunIfFew(link.server(), environment.nanos());
+    }
   }
 
   @Override

@@ -79,6 +79,18 @@ final class RoutingTable {
     return Collections.frequency(byName.values(), server) == 1;
   }
 
+  /**
+   * Shuns a server that is slow to listen, but no more than a third of them at a time. If more are
+   * late, the cause is this client's network or the fleet's load, and moving would only add work.
+   */
+  synchronized void shunIfFew(ServerHealth late, long nowNanos) {
+    var servers = byName.values();
+    long shunned = servers.stream().filter(it -> it.isShunned(nowNanos)).count();
+    if (isDirect(late) && !late.isShunned(nowNanos) && 3 * (shunned + 1) <= servers.size()) {
+      late.shun(nowNanos);
+    }
+  }
+
   List<ServerHealth> possibleBalancers() {
     return seeds.stream().filter(seed -> !isDirect(seed)).toList();
   }

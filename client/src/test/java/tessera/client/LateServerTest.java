@@ -1,0 +1,106 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.client.ScriptedEnvironment.FakeServer;
+import tessera.client.ScriptedEnvironment.Request;
+
+/** A server behind a narrow or lossy link is never silent, but is slow to listen. */
+final class LateServerTest {
+  private static final Edit EAST = Edit.on("east", "[1]");
+  private static final Edit NORTH = Edit.on("north", "[1]");
+
+  private final ScriptedEnvironment world = new ScriptedEnvironment();
+  private final Session session = world.session;
+
+  @Test
+  void itsEditsGoElsewhereWithinHalfASecond() {
+    sendToLateServer(EAST);
+
+    passAmidEvents(500);
+
+    assertThat(serversAsked()).containsExactly("s2");
+  }
+
+  @Test
+  void noHintLeadsBackToItForTenSeconds() {
+    sendToLateServer(EAST);
+    passAmidEvents(500);
+    world.server("s1").roundTripMillis = 1;
+
+    assertThat(serverAfterHintAtS1(world.next())).isEqualTo("s2");
+    Request pending = world.requests.remove();
+    pending.confirm("east", 2);
+    world.pass(10_000);
+    var unused = session.edit(EAST);
+    assertThat(serverAfterHintAtS1(world.next())).isEqualTo("s1");
+  }
+
+  @Test
+  void aSlowBoardIsNotTakenForIt() {
+    var unused = session.edit(EAST);
+    Request first = world.next();
+
+    passAmidEvents(1_900);
+
+    assertThat(serversAsked()).isEmpty();
+    assertThat(first.socket().pings).isBetween(1, 4);
+  }
+
+  @Test
+  void onlyOneOfThreeIsAvoidedAtATime() {
+    sendToLateServer(EAST);
+    passAmidEvents(500);
+    world.next().confirm("east", 1);
+
+    sendToLateServer(NORTH);
+    passAmidEvents(1_500);
+
+    assertThat(serversAsked()).isEmpty();
+  }
+
+  @Test
+  void noneIsAvoidedWhileTheOthersAreLateToo() {
+    sendToLateServer(EAST);
+    sendToLateServer(NORTH);
+
+    passAmidEvents(1_500);
+
+    assertThat(serversAsked()).isEmpty();
+  }
+
+  @Test
+  void aLargeUploadExplainsALatePong() {
+    sendToLateServer(Edit.on("east", "[\"" + "x".repeat(10_000) + "\"]"));
+
+    passAmidEvents(1_500);
+
+    assertThat(serversAsked()).isEmpty();
+  }
+
+  private void sendToLateServer(Edit edit) {
+    var unused = session.edit(edit);
+    world.next().socket().server.roundTripMillis = 5_000;
+  }
+
+  private String serverAfterHintAtS1(Request request) {
+    request.answer("'status':'confirmed','seqs':{'east':1},'try':'s1'");
+    var unused = session.edit(EAST);
+    world.pass(10);
+    return world.requests.element().server();
+  }
+
+  private void passAmidEvents(long millis) {
+    for (long end = world.millis + millis; world.millis < end; world.pass(20)) {
+      for (FakeServer server : world.servers) {
+        server.sockets.forEach(socket -> socket.say("'type':'live','board':'west'"));
+      }
+    }
+  }
+
+  private List<String> serversAsked() {
+    return world.requests.stream().map(Request::server).toList();
+  }
+}
