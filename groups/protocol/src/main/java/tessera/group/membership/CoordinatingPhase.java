@@ -310,6 +310,10 @@ final class CoordinatingPhase implements MembershipPhase {
     return requireNonNull(peers.find(member.server())).hasRoom();
   }
 
+  private boolean isSlow(Member member) {
+    return requireNonNull(peers.find(member.server())).isSlow();
+  }
+
   private Optional<LogEntry.ViewStart> viewOf(
       Configuration configuration, List<Member> present, Viewstamp after) {
     boolean beginsEra = configuration.latest().era() > groupLog.era();
@@ -319,7 +323,7 @@ final class CoordinatingPhase implements MembershipPhase {
       return Optional.empty(); // A guess would renumber confirmed messages, or reuse numbers.
     }
     return configuration
-        .installersAmong(present, this::hasRoom)
+        .installersAmong(present, member -> hasRoom(member) && !isSlow(member))
         .map(
             members ->
                 new View(number, members, configuration, eraBeganMillis, certainProgress, false))

@@ -177,13 +177,15 @@ public final class WorkingPhase implements MembershipPhase {
    * slowly, or be unable to flush. A joiner has already caught up and can take that member's place
    * in the majority, so it does not wait for the installation.
    *
-   * <p>The server that this view removes from the roster counts as a joiner only if full disks make
-   * it necessary. Otherwise the next view would leave it out as well, so it would ask again and
-   * again, and each request would restart the slow flush.
+   * <p>The server that this view removes from the roster counts as a joiner only if full disks or
+   * slow members make it necessary. Otherwise the next view would leave it out as well, so it would
+   * ask again and again, and each request would restart the slow flush.
    */
   private MembershipPhase admitBeforeInstalled(Next next) {
     Roster latest = start.view().roster();
-    boolean needsLeaver = !viewMembers.canInstall(reliableMembers());
+    boolean needsLeaver =
+        !viewMembers.canInstall(
+            reliableMembers() & viewMembers.where(index -> !viewMembers.peer(index).isSlow()));
     boolean hasJoiner =
         peers.all().stream()
             .filter(peer -> needsLeaver || latest.contains(peer.server()))
