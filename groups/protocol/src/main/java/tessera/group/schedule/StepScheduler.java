@@ -29,6 +29,9 @@ public final class StepScheduler {
 
   private static final int MIN_LOW_PRIORITY_STEPS = 2;
 
+  /** A turn also looks long if the process was paused in it. */
+  private static final long MAX_SHARE_NANOS = MILLISECONDS.toNanos(40);
+
   /**
    * This many queued replicas indicate an event that affects a whole server, so more will follow
    * for a while.
@@ -102,13 +105,15 @@ public final class StepScheduler {
 
   /** Runs as many steps as the budget of one turn allows. */
   public void run() {
+    long lastTurnNanos = 0;
     if (unfinishedNanos != Clock.NEVER) {
       // The event loop does not sleep while work is queued, so this is the length of that turn.
-      adaptTo(clock.nanos() - unfinishedNanos);
+      lastTurnNanos = clock.nanos() - unfinishedNanos;
+      adaptTo(lastTurnNanos);
     }
     pacer.beginTurn();
     runHighPriority();
-    runLowPriority();
+    runLowPriority(Math.min(lastTurnNanos / LOW_PRIORITY_DIVISOR, MAX_SHARE_NANOS));
     unfinishedNanos = lowPriority.isEmpty() ? Clock.NEVER : clock.nanos();
   }
 
@@ -118,8 +123,13 @@ public final class StepScheduler {
     lowPrioritySteps = Math.min(Math.max(wanted, MIN_LOW_PRIORITY_STEPS), most);
   }
 
-  private void runLowPriority() {
-    for (int step = 0; step < lowPrioritySteps; step++) {
+  /**
+   * A saturated server takes only a few turns a second. With two steps in each it would need
+   * minutes to admit the server that could relieve it, so those steps also get a share of the time.
+   */
+  private void runLowPriority(long shareNanos) {
+    long beganNanos = lowPriority.isEmpty() ? 0 : clock.stopwatchNanos();
+    for (int step = 0; step < lowPrioritySteps || hasTimeLeft(beganNanos, shareNanos); step++) {
       if (lowPriority.isEmpty()) {
         catchUps.wakeNext();
       }
@@ -128,6 +138,12 @@ public final class StepScheduler {
       }
       lowPriority.remove().stepAtLowPriority();
     }
+  }
+
+  /** A stopwatch that stands still, as in a simulation, grants no time. */
+  private boolean hasTimeLeft(long beganNanos, long shareNanos) {
+    long spentNanos = shareNanos == 0 ? 0 : clock.stopwatchNanos() - beganNanos;
+    return spentNanos > 0 && spentNanos < shareNanos;
   }
 
   private void runHighPriority() {
