@@ -40,6 +40,15 @@ import tessera.runtime.Clock;
  */
 public final class InDoubtResolver {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(200);
+
+  /**
+   * A move takes several turns of several servers. Where turns are so long that a tick comes late,
+   * the next waits this many times as long again. Otherwise every move would seem abandoned, and
+   * the reminders would take the time that the moves need.
+   */
+  private static final int TICK_STRETCH = 4;
+
+  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(800);
   private static final int NOTICED_TICKS = 1;
   private static final int OVERDUE_TICKS = 6;
   private static final int DOUBT_TICKS = 10;
@@ -54,6 +63,7 @@ public final class InDoubtResolver {
   private final ParticipatingBoard board;
   private final CommitParticipant participant;
   private final BoardCounters counters;
+  private final Clock clock;
   private final Clock.Timer timer;
   private final Clock.Timer receiptTimer;
 
@@ -68,6 +78,7 @@ public final class InDoubtResolver {
 
   private final Set<Long> finishing = new TreeSet<>();
   private boolean isInDoubt;
+  private long tickDueNanos;
 
   // The logical clock at the last two ends of a period for receipts.
   private long clockOnePeriodAgo;
@@ -83,6 +94,7 @@ public final class InDoubtResolver {
     this.board = board;
     this.participant = participant;
     this.counters = counters;
+    this.clock = clock;
     this.timer = clock.timer(this::tick);
     this.receiptTimer = clock.timer(this::endReceiptPeriod);
   }
@@ -115,6 +127,10 @@ public final class InDoubtResolver {
 
   /** Is called when a prepared edit may have been added or removed. */
   public void onPreparedEditsChanged() {
+    review(TICK_NANOS);
+  }
+
+  private void review(long tickNanos) {
     setInDoubt(isInDoubt && hasEditInDoubt());
     TimestampQueue timestampQueue = board.machine().timestampQueue();
     if (timestampQueue.isEmpty()) {
@@ -124,7 +140,10 @@ public final class InDoubtResolver {
     }
     if (timestampQueue.hasWaiting()
         || (!timestampQueue.isEmpty() && isReceiptDue(timestampQueue.all().iterator().next()))) {
-      timer.setWithin(TICK_NANOS);
+      if (!timer.isSet()) {
+        tickDueNanos = clock.nanos() + tickNanos;
+        timer.setAfter(tickNanos);
+      }
     } else if (timer.isSet()) {
       timer.cancel();
       schedules.values().removeIf(schedule -> !schedule.isUnderWay());
@@ -156,6 +175,7 @@ public final class InDoubtResolver {
   }
 
   private void tick() {
+    long stretchedNanos = TICK_NANOS + TICK_STRETCH * (clock.nanos() - tickDueNanos);
     TimestampQueue timestampQueue = board.machine().timestampQueue();
     System.arraycopy(clockTicksAgo, 0, clockTicksAgo, 1, DOUBT_TICKS);
     clockTicksAgo[0] = timestampQueue.clock();
@@ -168,7 +188,7 @@ public final class InDoubtResolver {
     }
     board.onHoldsChecked(
         timestampQueue.pending().limit(1).anyMatch(prepared -> isOlder(prepared, NOTICED_TICKS)));
-    onPreparedEditsChanged();
+    review(Math.min(stretchedNanos, MAX_TICK_NANOS));
   }
 
   private boolean hasEditInDoubt() {
