@@ -163,6 +163,9 @@ public final class Formats {
   /** A link may send jumbo datagrams, and probes for them with padding. */
   public static final int JUMBO_DATAGRAMS = 13;
 
+  /** A heartbeat says how busy its sender is, how late its disk, and whom it does not reach. */
+  public static final int VITALS = 13;
+
   /** Some edits in a history carry the state before them, and a board serves its past states. */
   public static final int BASES = 13;
 
@@ -177,6 +180,8 @@ public final class Formats {
 
   /** A board takes a stand-in for a member that is away, and that member keeps its history. */
   public static final int STAND_INS = 13;
+  /** A server that cannot read all of its datagrams can ask its peers for fewer. */
+  public static final int RATIONS = 13;
 
   /** A replica can ask a peer for a page of history as one compressed block. */
   public static final int PACKED_HISTORY = 13;

@@ -8,7 +8,7 @@ import tessera.base.ServerId;
  * is never retransmitted, and waits neither for other traffic nor for the congestion window.
  */
 public interface SignalHandler {
-  int MAX_SIGNAL_BYTES = 48;
+  int MAX_SIGNAL_BYTES = 56;
 
   /** Called when a session with {@code peer} begins, before any of its signals. */
   void onSession(Member peer);

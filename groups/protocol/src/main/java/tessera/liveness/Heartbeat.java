@@ -1,5 +1,6 @@
 package tessera.liveness;
 
+import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -12,6 +13,8 @@ import tessera.base.Encoder;
  * @param complains whether the recipient has long been behind with the data that the sender has for
  *     it
  * @param headroom see {@link Liveness#announceHeadroom}
+ * @param vitals null before {@link tessera.base.Formats#VITALS}
+ * @param unreached null before that format too, and in an outage
  */
 record Heartbeat(
     Kind kind,
@@ -24,7 +27,9 @@ record Heartbeat(
     long load,
     Pace pace,
     boolean complains,
-    long headroom) {
+    long headroom,
+    @Nullable Vitals vitals,
+    @Nullable Unreached unreached) {
 
   static final long NO_STAMP = -1;
 
@@ -61,22 +66,31 @@ record Heartbeat(
         in.number(),
         in.choice(PACES),
         in.flag(),
-        in.number());
+        in.number(),
+        in.remaining() == 0 ? null : new Vitals(in.int31(), in.int31()),
+        in.remaining() == 0 ? null : Unreached.read(in));
   }
 
   byte[] toBytes() {
-    return new Encoder()
-        .choice(kind)
-        .number(stampNanos)
-        .number(echoNanos)
-        .flag(hearsYou)
-        .number(wallMillis)
-        .flag(diskStalled)
-        .flag(hasRoom)
-        .number(load)
-        .choice(pace)
-        .flag(complains)
-        .number(headroom)
-        .toBytes();
+    Encoder out =
+        new Encoder()
+            .choice(kind)
+            .number(stampNanos)
+            .number(echoNanos)
+            .flag(hearsYou)
+            .number(wallMillis)
+            .flag(diskStalled)
+            .flag(hasRoom)
+            .number(load)
+            .choice(pace)
+            .flag(complains)
+            .number(headroom);
+    if (vitals != null) {
+      out.number(vitals.busyPercent()).number(vitals.diskMillis());
+      if (unreached != null) {
+        unreached.write(out);
+      }
+    }
+    return out.toBytes();
   }
 }

@@ -1,6 +1,7 @@
 package tessera.liveness;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tessera.base.ServerId;
@@ -59,6 +60,11 @@ public interface Liveness {
    */
   boolean isSwamped();
 
+  /** Returns whether this server is saturated, or a neighbour finds it slow to take its data. */
+  default boolean isBehind() {
+    return isSwamped();
+  }
+
   /**
    * Returns whether a heartbeat from the server is missing. That is too little evidence for a
    * verdict, and listeners are not told.
@@ -79,8 +85,25 @@ public interface Liveness {
    */
   void announceReturning(boolean isReturning);
 
+  /** Sets whether this server has any group that it has yet to catch up with. */
+  default void announceCatchingUp(boolean isCatchingUp) {}
+
   /** Returns the load that the server last reported, or 0 if it has not been heard. */
   long load(ServerId server);
+
+  /** Returns this server's vitals, or those that a neighbour last reported. */
+  default Vitals vitals(ServerId server) {
+    return Vitals.IDLE;
+  }
+
+  /**
+   * Returns whether a server says that it is in steady contact with another that it monitors, or
+   * nothing if it does not say. When that becomes true of a server that is gone from here,
+   * listeners are told of the server that is gone.
+   */
+  default Optional<Boolean> reaches(ServerId server, ServerId other) {
+    return Optional.empty();
+  }
 
   /**
    * Sets a number of up to 56 bits that this server's heartbeats report. The application uses it to

@@ -21,7 +21,12 @@ import tessera.group.store.GroupLog;
  * <p>The token leaves a server that has a full disk, is slow, or is leaving the roster. Otherwise a
  * quiet group's token returns to the preferred sequencer, which is the roster's first server, and a
  * busy group's token goes to the server that the {@link SequencerBalancer} chooses. No token
- * returns to a server while that server is reserved for a group with heavy traffic.
+ * returns to a server while that server is reserved for a group with heavy traffic, or is
+ * saturated.
+ *
+ * <p>Only the sequencer admits a server to the view. So the token also goes to a member that
+ * reaches a server which this one has long missed, and does not come back until that link is
+ * repaired.
  *
  * <p>Where members are far apart, the token also follows the messages' senders, if that upsets no
  * balance. An edit then waits only for the majority that is nearest to them.
@@ -100,6 +105,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
           && ((mustGo && !(peer.isSlow() && hasTakerThatIsNotSlow()))
               || replacesSlowSequencer
               || peer.equals(balancerTarget)
+              || bridgesBrokenLink(peer)
               || (peer.rank() == 0 && isReturnDue(peer)))) {
         // A slow server receives acknowledgements late, so no member ever looks caught up to it.
         boolean isReady =
@@ -130,7 +136,8 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     }
     return components
         .peers()
-        .othersAlive(peer -> isEligible(peer) && peer.isSteady() && isCaughtUp(peer))
+        .othersAlive(
+            peer -> isEligible(peer) && peer.isSteady() && isCaughtUp(peer) && !missesAnyone(peer))
         .stream()
         .map(GroupPeer::server)
         .toList();
@@ -169,16 +176,47 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     return components.peers().all().stream().anyMatch(peer -> isEligible(peer) && !peer.isSlow());
   }
 
+  /** Whether the member reaches more of the group than this one does. The token cannot circle. */
+  private boolean bridgesBrokenLink(GroupPeer member) {
+    for (GroupPeer other : components.peers().all()) {
+      // A member that has yet to hear of a learner does not list it as unreached either.
+      if (other.isGone()
+          && !other.isClosed()
+          && (other.isOnRoster() || member.memberStatus().configuration().includes(other.server()))
+          && member.reaches(other).orElse(false)) {
+        return member.isSteady() && !missesAnyone(member);
+      }
+    }
+    return false;
+  }
+
+  /** Whether the member says that it lacks a link which this server has. */
+  private boolean missesAnyone(GroupPeer member) {
+    GroupPeer self = components.peers().self();
+    for (GroupPeer other : components.peers().all()) {
+      if (!other.equals(self)
+          && !member.reaches(other).orElse(true)
+          && self.reaches(other).orElse(false)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isReturnDue(GroupPeer preferred) {
     StepTrigger trigger = components.trigger();
-    if (trigger.isPast(stayUntilNanos) && resources.balancer().isReserved(preferred.server())) {
+    SequencerBalancer balancer = resources.balancer();
+    if (trigger.isPast(stayUntilNanos)
+        && (balancer.isReserved(preferred.server())
+            || missesAnyone(preferred)
+            || !balancer.hasTimeForTokens(preferred.server()))) {
       stayUntilNanos = trigger.nowNanos() + STAY_NANOS;
     }
     long last = components.groupLog().last();
     if (trigger.isPast(stayUntilNanos)
         && last > stayPosition
         && !hasPreferredSent
-        && resources.balancer().isFar(preferred.server())) {
+        && balancer.isFar(preferred.server())) {
       stayPosition = last;
       stayUntilNanos = trigger.nowNanos() + FAR_STAY_NANOS;
     }

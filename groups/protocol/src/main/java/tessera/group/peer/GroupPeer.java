@@ -216,6 +216,11 @@ public final class GroupPeer implements Links.Source {
     return neighbour.isSteady();
   }
 
+  /** Returns whether this peer says that it reaches the other, or nothing if it does not say. */
+  public Optional<Boolean> reaches(GroupPeer other) {
+    return neighbour.reaches(other.neighbour);
+  }
+
   public boolean isStopping() {
     return neighbour.isStopping();
   }

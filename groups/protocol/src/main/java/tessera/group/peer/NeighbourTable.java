@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -237,6 +238,10 @@ public final class NeighbourTable {
 
     boolean hasRoom() {
       return room;
+    }
+
+    Optional<Boolean> reaches(Neighbour other) {
+      return liveness.reaches(server, other.server);
     }
 
     boolean isOverdue() {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import tessera.runtime.Clock;
 
 /**
@@ -21,7 +23,10 @@ public final class BurstLimiter {
   private static final int EVICTIONS_PER_BURST = VIEWS_PER_BURST / 4;
   private static final int TOKENS_PER_BURST = 16;
 
-  private final int burst;
+  /** A saturated server is in more of a hurry to give tokens back. */
+  private static final int TOKENS_PER_URGENT_BURST = 64;
+
+  private final IntSupplier burst;
   private final long intervalNanos;
   private final Clock clock;
   private final Clock.Timer timer;
@@ -37,7 +42,7 @@ public final class BurstLimiter {
   private long nextNanos;
   private int free;
 
-  private BurstLimiter(int burst, long intervalNanos, Clock clock) {
+  private BurstLimiter(IntSupplier burst, long intervalNanos, Clock clock) {
     this.burst = burst;
     this.intervalNanos = intervalNanos;
     this.clock = clock;
@@ -46,7 +51,7 @@ public final class BurstLimiter {
 
   /** Returns a limiter for view changes that admit a joiner or change a roster. */
   public static BurstLimiter ofViewChanges(Clock clock) {
-    return new BurstLimiter(VIEWS_PER_BURST, MILLISECONDS.toNanos(200), clock);
+    return new BurstLimiter(() -> VIEWS_PER_BURST, MILLISECONDS.toNanos(200), clock);
   }
 
   /**
@@ -54,15 +59,18 @@ public final class BurstLimiter {
    * and the member may only be restarting.
    */
   public static BurstLimiter ofEvictions(Clock clock) {
-    return new BurstLimiter(EVICTIONS_PER_BURST, MILLISECONDS.toNanos(200), clock);
+    return new BurstLimiter(() -> EVICTIONS_PER_BURST, MILLISECONDS.toNanos(200), clock);
   }
 
   /**
    * Returns a limiter for returning tokens to their preferred sequencers. Clients follow the
    * tokens, and a server that has just started must JIT-compile its code while they arrive.
    */
-  public static BurstLimiter ofTokenReturns(Clock clock) {
-    return new BurstLimiter(TOKENS_PER_BURST, MILLISECONDS.toNanos(400), clock);
+  public static BurstLimiter ofTokenReturns(BooleanSupplier isSaturated, Clock clock) {
+    return new BurstLimiter(
+        () -> isSaturated.getAsBoolean() ? TOKENS_PER_URGENT_BURST : TOKENS_PER_BURST,
+        MILLISECONDS.toNanos(400),
+        clock);
   }
 
   /**
@@ -98,7 +106,7 @@ public final class BurstLimiter {
     if (clock.nanos() >= nextNanos) {
       beganNanos = clock.nanos();
       nextNanos = beganNanos + intervalNanos;
-      free = burst;
+      free = burst.getAsInt();
       working.clear();
     }
     if (free == 0) {

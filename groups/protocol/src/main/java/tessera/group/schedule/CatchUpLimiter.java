@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import tessera.runtime.Clock;
 
 /**
@@ -13,6 +14,10 @@ import tessera.runtime.Clock;
  * <p>The limit on concurrent catch-ups bounds their memory. Their starts are also spaced evenly, in
  * proportion to the size of recent transfers. A donor builds each snapshot on its event loop, and
  * its own groups can tolerate the delay of one snapshot but not of a dozen.
+ *
+ * <p>A small transfer lasts one round trip, which takes hundreds of milliseconds if the donor is
+ * saturated. With a fixed limit, a server would then return slowest when it is needed most. So the
+ * limit grows while transfers are small and this server keeps up with them.
  */
 public final class CatchUpLimiter {
   private static final long BYTES_PER_SECOND = 32 << 20;
@@ -29,18 +34,35 @@ public final class CatchUpLimiter {
    */
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final int MAX_PERMITS = 64;
+
+  /** A transfer of this size needs little memory, and little of its donor's time. */
+  private static final long SMALL_BYTES = 32 << 10;
+
+  /** The usual permits are taken to last this long at most, which bounds the rate of any more. */
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
+
   private final int count;
+  private final BooleanSupplier isBehind;
   private final Clock clock;
   private final Clock.Timer timer;
   private final Set<StepTrigger> waiting = new LinkedHashSet<>();
-  private int free;
+  private int permits;
+  private int taken;
+  private long lastTakenNanos;
   private long averageBytes;
   private long nextNanos;
   private long gatheredNanos;
 
   public CatchUpLimiter(int count, Clock clock) {
+    this(count, () -> true, clock);
+  }
+
+  /** The limit grows beyond {@code count} only while this server is not itself behind. */
+  public CatchUpLimiter(int count, BooleanSupplier isBehind, Clock clock) {
     this.count = count;
-    this.free = count;
+    this.isBehind = isBehind;
+    this.permits = count;
     this.clock = clock;
     this.timer = clock.timer(this::wakeNext);
   }
@@ -51,7 +73,8 @@ public final class CatchUpLimiter {
       waiting.add(replica);
       return false;
     }
-    if (--free == 0) {
+    lastTakenNanos = clock.nanos();
+    if (++taken == count) {
       gatheredNanos = clock.nanos() + GATHER_NANOS;
     }
     nextNanos =
@@ -62,7 +85,9 @@ public final class CatchUpLimiter {
 
   public void release(long fetchedBytes) {
     averageBytes += (fetchedBytes - averageBytes) / AVERAGED;
-    if (++free == count) {
+    boolean mayGrow = !waiting.isEmpty() && averageBytes <= SMALL_BYTES && !isBehind.getAsBoolean();
+    permits = Math.max(count, mayGrow ? Math.min(permits + 1, MAX_PERMITS) : permits / 2);
+    if (--taken == 0) {
       gatheredNanos = 0;
     }
   }
@@ -85,10 +110,13 @@ public final class CatchUpLimiter {
    */
   private boolean isPermitAvailable() {
     long dueNanos = Math.max(nextNanos, gatheredNanos);
-    if (free > 0 && clock.nanos() < dueNanos) {
+    if (taken >= count) {
+      dueNanos = Math.max(dueNanos, lastTakenNanos + ROUND_NANOS / count);
+    }
+    if (taken < permits && clock.nanos() < dueNanos) {
       timer.setWithin(dueNanos - clock.nanos());
       return false;
     }
-    return free > 0;
+    return taken < permits;
   }
 }

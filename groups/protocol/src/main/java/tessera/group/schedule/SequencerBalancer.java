@@ -12,6 +12,7 @@ import tessera.group.api.Group.Traffic;
 import tessera.link.Distance;
 import tessera.link.Links;
 import tessera.liveness.Liveness;
+import tessera.liveness.Vitals;
 import tessera.runtime.Clock;
 
 /**
@@ -100,6 +101,7 @@ public final class SequencerBalancer {
   /** Load that was handed over, and that the taker's heartbeats may not reflect yet. */
   private record Handover(ServerId taker, long load, long window) {}
 
+  private final ServerId self;
   private final int busyEntries;
   private final Liveness liveness;
   private final Links links;
@@ -112,7 +114,13 @@ public final class SequencerBalancer {
   private long reservedUntilWindow;
 
   public SequencerBalancer(
-      int busyEntries, Liveness liveness, Links links, Clock clock, Metrics metrics) {
+      ServerId self,
+      int busyEntries,
+      Liveness liveness,
+      Links links,
+      Clock clock,
+      Metrics metrics) {
+    this.self = self;
     this.links = links;
     this.busyEntries = busyEntries;
     this.liveness = liveness;
@@ -131,6 +139,15 @@ public final class SequencerBalancer {
   /** Whether that server last reported that it is reserved for a group with heavy traffic. */
   public boolean isReserved(ServerId server) {
     return liveness.load(server) % 2 == 1;
+  }
+
+  /**
+   * Whether a server has the time for another token. One that has just returned orders nothing, but
+   * is saturated while it catches up and compiles its code, so it gets its tokens as it warms up.
+   */
+  public boolean hasTimeForTokens(ServerId taker) {
+    Vitals theirs = liveness.vitals(taker);
+    return !theirs.isSaturated() || theirs.sparePercent() > liveness.vitals(self).sparePercent();
   }
 
   public boolean isFar(ServerId server) {
@@ -190,7 +207,7 @@ public final class SequencerBalancer {
     long weight = token.entries * WINDOWS_PER_SECOND;
     token.tokenLoad.onBusy().stream()
         // A server behind a slow link looks idle, but would order far less than this one does.
-        .filter(taker -> !liveness.isDistant(taker))
+        .filter(taker -> !liveness.isDistant(taker) && hasTimeForTokens(taker))
         .min(
             Comparator.<ServerId, Boolean>comparing(this::isReserved)
                 .thenComparingLong(this::loadOf))

@@ -3,6 +3,7 @@ package tessera.group.schedule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,31 @@ final class CatchUpLimiterTest {
     catchUpAll(0);
 
     assertThat(begunNanos).hasSize(REPLICAS).containsOnly(0L);
+  }
+
+  @Test
+  void lateAnswersDoNotSlowSmallCatchUpsUnlessThisServerIsBehind() {
+    assertThat(catchUpsInTenSeconds(1_000, false)).isBetween(700, 1_010);
+    assertThat(catchUpsInTenSeconds(1_000, true)).isBetween(60, 70);
+    assertThat(catchUpsInTenSeconds(1 << 20, false)).isBetween(60, 70);
+  }
+
+  /** Two permits are usual, and each catch-up takes 300 ms. */
+  private int catchUpsInTenSeconds(long bytes, boolean isBehind) {
+    var small = new CatchUpLimiter(2, () -> isBehind, clock);
+    var replica = new CatchUp(bytes);
+    var endNanos = new ArrayDeque<Long>();
+    int begun = 0;
+    for (int millis = 0; millis < 10_000; millis++) {
+      clock.advance(clock.nanos() + MILLISECONDS.toNanos(1), 0);
+      for (; !endNanos.isEmpty() && endNanos.element() <= clock.nanos(); endNanos.remove()) {
+        small.release(bytes);
+      }
+      for (; small.tryAcquire(replica); begun++) {
+        endNanos.add(clock.nanos() + MILLISECONDS.toNanos(300));
+      }
+    }
+    return begun;
   }
 
   /** Each takes no time, so that only the permits' own timer moves things on. */

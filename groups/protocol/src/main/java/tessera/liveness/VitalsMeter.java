@@ -1,0 +1,60 @@
+package tessera.liveness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Keeps this server's {@link Vitals} as moving averages of the failure detector's ticks. */
+final class VitalsMeter {
+  private static final long AVERAGED_NANOS = MILLISECONDS.toNanos(1_000);
+
+  /** One long turn or one long write, as in a pause, must not outweigh all that came before. */
+  private static final long LONGEST_SAMPLE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A heartbeat has one byte for it. */
+  private static final int MAX_DISK_MILLIS = 127;
+
+  private static final long LATE_WRITE_NANOS = MILLISECONDS.toNanos(15);
+
+  private long sampledNanos;
+  private long busyNanosBefore;
+  private double busyShare;
+  private double writeNanos;
+  private double tickDelayNanos;
+  private double lateWriteShare;
+  private long pendingNanosBefore;
+  private boolean hasLateWrites;
+  private Vitals vitals = Vitals.IDLE;
+
+  /** Takes the tick's delay, the event loop's total working time, and the oldest write's age. */
+  void onTick(long nowNanos, long delayNanos, long busyNanos, long pendingNanos) {
+    long elapsedNanos = nowNanos - sampledNanos;
+    if (elapsedNanos <= 0) {
+      return;
+    }
+    double weight = (double) Math.min(elapsedNanos, LONGEST_SAMPLE_NANOS) / AVERAGED_NANOS;
+    double share = Math.min(1, (double) (busyNanos - busyNanosBefore) / elapsedNanos);
+    busyShare += weight * (share - busyShare);
+    writeNanos += weight * (Math.min(pendingNanos, LONGEST_SAMPLE_NANOS) - writeNanos);
+    // Threads that wait for a processor make writes look late too, and they delay the ticks.
+    tickDelayNanos += weight * (Math.min(delayNanos, LONGEST_SAMPLE_NANOS) - tickDelayNanos);
+    boolean isLate = pendingNanos >= LATE_WRITE_NANOS + 4 * tickDelayNanos;
+    lateWriteShare += weight * ((isLate ? 1 : 0) - lateWriteShare);
+    if (pendingNanos < pendingNanosBefore + elapsedNanos) {
+      hasLateWrites = lateWriteShare > 0.5;
+    }
+    pendingNanosBefore = pendingNanos;
+    sampledNanos = nowNanos;
+    busyNanosBefore = busyNanos;
+    vitals =
+        new Vitals(
+            (int) Math.round(100 * busyShare), (int) Math.min(MAX_DISK_MILLIS, writeNanos / 1e6));
+  }
+
+  /** Whether writes do end, but were late for most of the last second. */
+  boolean hasLateWrites() {
+    return hasLateWrites;
+  }
+
+  Vitals vitals() {
+    return vitals;
+  }
+}
