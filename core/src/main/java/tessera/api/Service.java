@@ -90,6 +90,11 @@ public interface Service {
   /** Finds whether this server has joined the cluster and its replicas have caught up. */
   void readiness(Consumer<Boolean> found);
 
+  /**
+   * Finds whether clients are well served here, although some boards may wait for other servers.
+   */
+  void readinessForClients(Consumer<Boolean> found);
+
   /** Reads this server's metrics. */
   void metrics(Consumer<MetricValues> found);
 

@@ -74,10 +74,20 @@ final class ClusterInspector {
    * clients elsewhere is not ready, or a rolling restart would stop the servers that it names.
    */
   boolean isReady() {
-    return readiness.hasCaughtUp()
-        && !registration.isRemoved()
-        && !liveness.isSwamped()
-        && !isCutOff();
+    return readiness.hasCaughtUp() && isInService();
+  }
+
+  /**
+   * A server forwards the requests for a board that it lacks, and a board that waits for another
+   * server waits everywhere. So only a server that is busy with its own return is a bad choice.
+   */
+  boolean suitsClients() {
+    return (readiness.hasCaughtUp() || (registration.hasJoined() && !liveness.isSlow(self)))
+        && isInService();
+  }
+
+  private boolean isInService() {
+    return !registration.isRemoved() && !liveness.isSwamped() && !isCutOff();
   }
 
   /**

@@ -212,6 +212,11 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
   }
 
   @Override
+  public void readinessForClients(Consumer<Boolean> found) {
+    found.accept(true);
+  }
+
+  @Override
   public void metrics(Consumer<MetricValues> found) {
     found.accept(metrics.read());
   }

@@ -256,6 +256,7 @@ final class HttpApiTest {
   void aServerThatCannotTakeARequestRefusesIt() throws Exception {
     server.ready = false;
     assertThat(admin.get("/readyz").code()).isEqualTo(503);
+    assertThat(admin.get("/readyz?for=clients").code()).isEqualTo(200);
     server.full = true;
     assertThat(admin.edit(EDIT).field("reason")).isEqualTo("overloaded");
     server.started = false;

@@ -795,7 +795,9 @@ public final class HttpRoutes {
         return;
       }
       this.<Boolean>inspect(
-          Service::readiness,
+          List.of("clients").equals(query.get("for"))
+              ? Service::readinessForClients
+              : Service::readiness,
           ready ->
               ready
                   ? HttpResponses.ok(json -> json.field("status", "ok"))
