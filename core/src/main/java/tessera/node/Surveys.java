@@ -44,7 +44,7 @@ final class Surveys {
             auditCopies,
             stack.log()::afterSync,
             latencies,
-            liveness::holdsOthersUp,
+            liveness,
             metrics);
     this.fleetSurvey =
         new FleetSurvey(

@@ -409,9 +409,13 @@ class CodecsTest {
                 SOME,
                 List.of(new Report.SlowBoard("north", SOME)),
                 SOME,
-                SOME),
+                SOME,
+                new Report.Reserve(40, new Report.Outlook(52, true), null)),
             new Report.StopCheck(
-                false, 1, List.of(new Report.StopCheck.Board("north", SOME, SOME))),
+                false,
+                1,
+                List.of(new Report.StopCheck.Board("north", SOME, SOME)),
+                new Report.Outlook(85, false)),
             Answer.Verdict.WAIT));
   }
 

@@ -121,7 +121,8 @@ final class ReportBuilder {
         slow.servers(),
         slow.boardsHeldUp(directory).limit(MAX_CHANGES_SHOWN).toList(),
         directory.awaitedServers().isEmpty() ? null : directory.awaitedServers(),
-        absentees.isEmpty() ? null : absentees);
+        absentees.isEmpty() ? null : absentees,
+        LoadForecast.of(directory, findings).reserve());
   }
 
   private static int replicasOn(

@@ -88,7 +88,8 @@ final class StopCheck {
         count,
         Stream.concat(blocking.stream().map(check::describe), lastCopies.stream())
             .limit(MAX_BOARDS_SHOWN)
-            .toList());
+            .toList(),
+        LoadForecast.of(directory, findings).without(stopping));
   }
 
   /** Finds the kept copies of which the stopping servers have more than any that stays. */

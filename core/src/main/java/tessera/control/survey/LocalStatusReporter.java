@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,6 +31,7 @@ import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
+import tessera.liveness.FailureDetector;
 
 /**
  * Reports this lane's state in a survey, and applies an operator's recovery orders to its replicas.
@@ -49,7 +49,7 @@ public final class LocalStatusReporter {
   private final Supplier<AuditCopies> auditCopies;
   private final Consumer<Runnable> afterSync;
   private final LatencyHistogram latencies;
-  private final BooleanSupplier isSlow;
+  private final FailureDetector liveness;
   private final Counter viewsInstalled;
 
   public LocalStatusReporter(
@@ -61,7 +61,7 @@ public final class LocalStatusReporter {
       Supplier<AuditCopies> auditCopies,
       Consumer<Runnable> afterSync,
       LatencyHistogram latencies,
-      BooleanSupplier isSlow,
+      FailureDetector liveness,
       Metrics metrics) {
     this.self = self;
     this.assignments = assignments;
@@ -71,7 +71,7 @@ public final class LocalStatusReporter {
     this.auditCopies = auditCopies;
     this.afterSync = afterSync;
     this.latencies = latencies;
-    this.isSlow = isSlow;
+    this.liveness = liveness;
     metrics.gauge(
         "edit_wait_p99_microseconds",
         "Of the edits confirmed here in the last 5 to 10 s.",
@@ -106,7 +106,8 @@ public final class LocalStatusReporter {
             null,
             mirror.directory().isBeingEmptied(self) && auditCopies.get().arePassedOn(),
             boards.lacksRoom() ? List.of(self) : null,
-            isSlow.getAsBoolean() ? List.of(new Report.SlowLane(self, tokens)) : null);
+            liveness.holdsOthersUp() ? List.of(new Report.SlowLane(self, tokens)) : null,
+            liveness.vitals(self).busyPercent());
     return new Report.Findings(List.of(vitals), replicas);
   }
 

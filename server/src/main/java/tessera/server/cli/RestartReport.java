@@ -41,6 +41,11 @@ final class RestartReport {
   static void printStopCheck(JsonNode check) {
     if (check.path("okToStop").asBoolean()) {
       System.out.println("Every board keeps a working majority without them.");
+      if (!check.path("survivors").path("keepsUp").asBoolean(true)) {
+        System.out.printf(
+            "But the others would be about %d%% busy, so edits may wait until they are back.%n",
+            check.path("survivors").path("busyPercent").asInt());
+      }
       return;
     }
     var table = new TextTable("BOARD", "ROSTER", "ALREADY ABSENT");

@@ -31,6 +31,20 @@ final class TroubleReport {
     if (!status.path("slow").isEmpty()) {
       printSlow();
     }
+    printReserve(status.path("reserve"));
+  }
+
+  private void printReserve(JsonNode reserve) {
+    boolean sparesServer = reserve.path("withoutServer").path("keepsUp").asBoolean(true);
+    JsonNode outlook = reserve.path(sparesServer ? "withoutZone" : "withoutServer");
+    if (!outlook.path("keepsUp").asBoolean(true)) {
+      out.printf(
+          "%nNO RESERVE: the servers are %d%% busy, and would be about %d%% busy after the loss of a %s."
+              + " Edits may then wait for seconds. Add servers.%n",
+          reserve.path("busyPercent").asInt(),
+          outlook.path("busyPercent").asInt(),
+          sparesServer ? "zone" : "server");
+    }
   }
 
   private void printTroubles() {
