@@ -222,6 +222,7 @@ final class CostedEventLoop {
     long nanos = core.nanos();
     if (isInTurn) {
       batching.onTurn(inputs, clientWakeUps + (hasToldClients ? 1 : 0), nanos - turnNanos, nanos);
+      machine.node().stack().clock().addBusyNanos(nanos - turnNanos);
       machine.node().stack().links().setGap(batching.linkGapNanos());
       inputs = 0;
       clientWakeUps = 0;

@@ -24,6 +24,7 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.base.UnknownFormatException;
 import tessera.directory.Directory;
+import tessera.group.GroupNode;
 import tessera.group.ServerIdentity;
 import tessera.group.api.GroupId;
 import tessera.group.replica.ReplicaManager;
@@ -488,6 +489,10 @@ public final class SimulatedServer {
   }
 
   /** The servers that it lists without asking another. */
+  public GroupNode stack() {
+    return node().stack();
+  }
+
   public List<Service.ServerInfo> listedServers() {
     var listed = new ArrayList<Service.ServerInfo>();
     service().servers(listed::addAll, unused -> {});

@@ -1,0 +1,227 @@
+package tessera.group;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotate;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.SimulatedFleet.A;
+import static tessera.sim.fleet.SimulatedFleet.B;
+import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.world.EventQueue.MILLIS;
+import static tessera.sim.world.RarePath.TOKENS_PASSED;
+import static tessera.sim.world.RarePath.VIEWS_INSTALLED;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tessera.api.Command;
+import tessera.base.ServerId;
+import tessera.group.api.Group;
+import tessera.sim.fleet.Submission;
+
+/** Tests that a group works around a server with a late disk, a narrow link or a broken one. */
+final class SickServerTest extends GroupScenario {
+  private static final Duration GAP = ofMillis(10);
+
+  /** Work takes no time in this simulator, so these servers are told that they never rest. */
+  private List<ServerId> saturated = List.of();
+
+  @Test
+  void aServerWithLateSyncsGivesUpItsTokenUntilTheyAreQuickAgain() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+
+    fleet.server(D).disk().slowDown(100 * MILLIS);
+    keepBusy(ofSeconds(2), 10);
+    assertThat(board.hasSequencer(D)).isFalse();
+
+    fleet.server(D).disk().slowDown(0);
+    fleet.runUntil(() -> board.hasSequencer(D));
+  }
+
+  @Test
+  void disksThatAreAllLateMakeNobodySlow() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+
+    fleet.servers().forEach(server -> server.disk().slowDown(100 * MILLIS));
+    keepBusy(ofSeconds(4), 10);
+
+    assertThat(fleet.servers()).allMatch(server -> server.metric("slow") == 0);
+  }
+
+  @Test
+  void oneSlowSyncMakesNobodySlow() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+
+    fleet.server(D).disk().stall(true);
+    keepBusy(ofMillis(400), 10);
+    fleet.server(D).disk().stall(false);
+    keepBusy(ofMillis(200), 10);
+
+    assertThat(fleet.server(D).metric("slow")).isZero();
+  }
+
+  @Test
+  void aServerThatIsBehindShedsItsWorkOnlyIfTheOthersHaveTimeForIt() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    saturated = fleet.serverIds();
+    keepBusy(ofSeconds(4), 10);
+
+    network.narrow(D, 40_000);
+    for (int second = 0; second < 4; second++) {
+      keepBusyVia(E, ofSeconds(1), 3_900);
+      assertThat(fleet.server(D).metric("slow")).isZero();
+    }
+
+    saturated = List.of(D);
+    keepBusyVia(E, ofSeconds(3), 3_900);
+    assertThat(fleet.server(D).metric("slow")).isOne();
+  }
+
+  @Test
+  void aServerThatReturnsGetsItsTokenBackOnlyWhenItHasTime() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    fleet.crash(D);
+    confirmVia(E);
+    fleet.restart(D);
+
+    saturated = List.of(D);
+    keepBusyVia(E, ofSeconds(25), 10);
+    assertThat(board.on(D).status()).isEqualTo(Group.Status.MEMBER);
+    assertThat(board.hasSequencer(D)).isFalse();
+
+    fleet.runUntil(() -> board.hasSequencer(D));
+  }
+
+  @Test
+  void aServerOnRationsStillCountsAndItsDeathIsStillNoticed() {
+    begin(THREE);
+    fleet.crash(F);
+    confirmVia(D);
+    long views = count(VIEWS_INSTALLED);
+
+    fleet.server(E).stack().links().askForRations(ofSeconds(10).toNanos());
+    fleet.runFor(ofSeconds(5));
+    confirmVia(D);
+    fleet.runFor(ofSeconds(8));
+    assertThat(count(VIEWS_INSTALLED)).isEqualTo(views);
+    assertThat(awaitedBy(D)).containsExactly(F);
+
+    fleet.server(E).stack().links().askForRations(ofSeconds(10).toNanos());
+    fleet.runFor(ofSeconds(2));
+    fleet.pause(E);
+    fleet.runFor(ofSeconds(6));
+    assertThat(awaitedBy(D)).contains(E);
+  }
+
+  @Test
+  void aRemovalDoesNotWaitForASlowMemberToFlush() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    network.narrow(E, 40_000);
+    keepBusy(ofSeconds(4), 3_900);
+
+    fleet.order(new Command.Drain(F), A, 5);
+    var edits = new ArrayList<Submission>();
+    for (int second = 0; second < 12; second++) {
+      edits.addAll(keepBusy(ofSeconds(1), 3_900));
+      assertThat(edits.subList(0, edits.size() - 90)).allMatch(Submission::isAnswered);
+    }
+
+    assertThat(edits.subList(0, edits.size() - 90)).allMatch(Submission::isConfirmed);
+  }
+
+  @Test
+  void aWipedServerThatCannotReachTheSequencerIsAdmittedByAnotherMember() {
+    begin(THREE);
+    confirmVia(D);
+
+    network.cut(D, F);
+    fleet.crash(F);
+    fleet.wipe(F);
+    fleet.restart(F);
+    fleet.runFor(ofSeconds(25));
+
+    assertThat(board.on(F).status()).isEqualTo(Group.Status.MEMBER);
+    assertStaysAsItIs();
+    network.heal();
+    fleet.runUntil(() -> board.hasSequencer(D));
+  }
+
+  @Test
+  void aDrainEndsThoughTheSequencerCannotReachTheNewMember() {
+    begin(THREE);
+    confirmVia(D);
+    fleet.ask(new Command.Drain(F), A);
+    List<ServerId> candidates = List.of(A, B, C);
+    candidates.forEach(server -> network.cut(D, server));
+
+    fleet.runFor(ofSeconds(40));
+
+    assertThat(board.roster()).hasSize(3).contains(D, E).containsAnyElementsOf(candidates);
+    assertStaysAsItIs();
+  }
+
+  @Test
+  void aDeadMemberMovesNoToken() {
+    begin(FIVE);
+    confirmVia(D);
+    long passes = count(TOKENS_PASSED);
+
+    fleet.crash(F);
+    fleet.runFor(ofSeconds(25));
+    fleet.restart(F);
+    fleet.runFor(ofSeconds(25));
+
+    assertThat(count(TOKENS_PASSED)).isEqualTo(passes);
+  }
+
+  @Test
+  void aServerWhoseBoardWaitsForAnotherStillSuitsClients() {
+    begin(THREE);
+    confirmVia(D);
+
+    fleet.crash(D, E, F);
+    fleet.restart(D);
+    fleet.runFor(AGES);
+
+    var answers = new ArrayList<Boolean>();
+    fleet.server(D).service().readiness(answers::add);
+    fleet.server(D).service().readinessForClients(answers::add);
+    assertThat(answers).containsExactly(false, true);
+  }
+
+  private void assertStaysAsItIs() {
+    long changes = count(VIEWS_INSTALLED) + count(TOKENS_PASSED);
+    fleet.runFor(ofSeconds(40));
+    assertThat(count(VIEWS_INSTALLED) + count(TOKENS_PASSED)).isEqualTo(changes);
+  }
+
+  private List<Submission> keepBusy(Duration duration, int noteBytes) {
+    return keepBusyVia(D, duration, noteBytes);
+  }
+
+  private List<Submission> keepBusyVia(ServerId via, Duration duration, int noteBytes) {
+    var edits = new ArrayList<Submission>();
+    for (long i = 0; i < duration.dividedBy(GAP); i++) {
+      edits.add(
+          fleet
+              .planner("crew")
+              .via(via)
+              .withAttempts(1)
+              .submit(board, annotate("aurora", noteBytes)));
+      saturated.forEach(it -> fleet.server(it).stack().clock().addBusyNanos(GAP.toNanos()));
+      fleet.runFor(GAP);
+    }
+    return edits;
+  }
+}
