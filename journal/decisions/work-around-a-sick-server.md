@@ -29,13 +29,14 @@ A request that has waited 150 ms causes a ping, which the gateway answers by its
 ## Disks
 
 The first rule was a mean age of the oldest write of 12 ms, and four times the neighbours'. It fired 14 times in three runs on healthy disks, whose writer threads were waiting for a core. One slow sync would have been enough for it too.
-Writes must now be late for most of a second, beyond four times the delay of the server's own ticks.
+Writes must now be late for 40% of the last second, beyond four times the delay of the server's own ticks.
 
 ## The boards that waited out a whole fault
 
 We suspected `Reconfiguration.dueRoster`, which counts a slow member as ready. The cause is one step later. A view that removes one of four members needs three of the former roster, and it left the leaver out if the three that stay were present.
 So the slow member had to flush before anything was delivered. The leaver now stays in that view, as it already did beside a full disk. To postpone the change instead would have stopped a drain for as long as any member is slow.
-`SickServerTest.aRemovalDoesNotWaitForASlowMemberToFlush` shows the stall. We have no trace of the two original boards, of which one was moving.
+A test in `RosterChangeTest` had used that very stall to set its scene. It now stalls a disk that is not yet known to be slow, and its former scene has become `aLeaverStandsInForASlowMemberInTheViewThatRemovesIt`.
+ We have no trace of the two original boards, of which one was moving.
 
 ## One broken link
 
@@ -46,5 +47,7 @@ Only the sequencer admits a server. One that could not reach it stayed `catching
 | Another member coordinates the view. | The token would return to the preferred sequencer, which would evict the newcomer again. |
 | Each member's status says whom it reaches. | Every suspicion would send a status for each of thousands of groups. |
 | **Heartbeats name up to three hosts that their sender misses.** | Chosen. The token goes to a member that reaches strictly more of the group, and stays there. |
+
+The first form listed any host that was not steady, which kept tokens from returning after every short fault. It now lists those that were missed for 12 s, or are heard very late.
 
 It acts when the sequencer finds the server gone, after 15 s, which needs no new timer. It does nothing in an outage of more than three hosts.

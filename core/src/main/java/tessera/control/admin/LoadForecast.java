@@ -23,6 +23,8 @@ final class LoadForecast {
   /** A server that has told how busy its lanes are on average. */
   record Host(ServerId id, String zone, int cell, int lanes, int busyPercent) {}
 
+  private static final int KEEPS_UP_BELOW_PERCENT = 80;
+
   private final List<Host> hosts;
   private final Map<Integer, List<Host>> cells;
 
@@ -79,7 +81,7 @@ final class LoadForecast {
   }
 
   private static Report.Outlook outlook(int busyPercent) {
-    return new Report.Outlook(busyPercent, !new Vitals(busyPercent, 0).isSaturated());
+    return new Report.Outlook(busyPercent, busyPercent < KEEPS_UP_BELOW_PERCENT);
   }
 
   private OptionalInt busiestCellWithout(Predicate<Host> isLost) {

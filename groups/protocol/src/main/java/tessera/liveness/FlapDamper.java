@@ -13,6 +13,9 @@ import tessera.liveness.Liveness.Verdict;
 final class FlapDamper {
   static final long GONE_AFTER_NANOS = SECONDS.toNanos(15);
 
+  /** This is shorter, so that every neighbour of a dead server says so before any finds it gone. */
+  private static final long LONG_MISSED_NANOS = SECONDS.toNanos(12);
+
   /** How long a server with no recent flap must be alive to be steady. */
   static final long STEADY_AFTER_NANOS = SECONDS.toNanos(1);
 
@@ -47,6 +50,7 @@ final class FlapDamper {
   private boolean steady;
   private boolean wasSuspicionCorrect;
   private boolean isLate;
+  private boolean wasLongMissed;
 
   Verdict verdict() {
     return verdict;
@@ -54,6 +58,11 @@ final class FlapDamper {
 
   boolean isSteady() {
     return steady;
+  }
+
+  /** Returns whether the server was missed for long, and has not been steady since. */
+  boolean wasLongMissed() {
+    return wasLongMissed;
   }
 
   /**
@@ -88,6 +97,7 @@ final class FlapDamper {
             && nowNanos - sinceNanos
                 >= (flaps == 0 ? STEADY_AFTER_NANOS : STEADY_AFTER_FLAP_NANOS << (flaps - 1));
     steady |= settles;
+    wasLongMissed &= !steady;
     return settles;
   }
 
@@ -114,6 +124,7 @@ final class FlapDamper {
       become(Verdict.SUSPECTED, nowNanos);
       return true;
     }
+    wasLongMissed |= nowNanos - sinceNanos >= LONG_MISSED_NANOS;
     if (verdict == Verdict.SUSPECTED && nowNanos - sinceNanos >= GONE_AFTER_NANOS) {
       become(Verdict.GONE, nowNanos);
       return true;

@@ -97,9 +97,9 @@ public interface Liveness {
   }
 
   /**
-   * Returns whether a server says that it is in steady contact with another that it monitors, or
-   * nothing if it does not say. When that becomes true of a server that is gone from here,
-   * listeners are told of the server that is gone.
+   * Returns whether a server says that it reaches another that it monitors, or nothing if it does
+   * not say. When that becomes true of a server that is gone from here, listeners are told of the
+   * server that is gone.
    */
   default Optional<Boolean> reaches(ServerId server, ServerId other) {
     return Optional.empty();

@@ -9,8 +9,8 @@ import tessera.base.Encoder;
 import tessera.base.ServerId;
 
 /**
- * The hosts that a server monitors, but has no steady contact with. Its neighbours learn from this
- * that a host which they miss is alive, and that only their own link to it is broken.
+ * The hosts that a server monitors, but has long missed or hears very late. Its neighbours learn
+ * from this that a host which they miss is alive, and that only their own link to it is broken.
  *
  * @param hashes short hashes of the hosts' names. A collision only leaves a token where it is
  */
@@ -26,7 +26,8 @@ record Unreached(List<Integer> hashes) {
     var reached = new HashSet<ServerId>();
     var missed = new HashSet<ServerId>();
     for (HeartbeatMonitor each : neighbours) {
-      (each.flapDamper().isSteady() ? reached : missed).add(each.server().host());
+      (each.flapDamper().wasLongMissed() || each.isDistant() ? missed : reached)
+          .add(each.server().host());
     }
     missed.removeAll(reached);
     return missed.size() > MAX_HOSTS

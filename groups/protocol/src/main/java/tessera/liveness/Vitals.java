@@ -10,17 +10,17 @@ public record Vitals(int busyPercent, int diskMillis) {
   /** These are assumed of a server that has not told its own. */
   public static final Vitals IDLE = new Vitals(0, 0);
 
-  /** Above this, an event loop that gets more work mostly queues it. */
-  private static final int FULL_PERCENT = 90;
-
   /**
    * The share of a server's work that goes with its tokens and clients. The rest is that of a
    * follower, which the other members already do too. See journal/decisions/no-collapse.md.
    */
   private static final double MOVABLE_SHARE = 0.6;
 
-  /** A server that is less busy than this is not held up by its own work. */
-  private static final int SATURATED_PERCENT = 80;
+  /**
+   * An event loop that shares its core with the gateway and the kernel is this busy when that core
+   * is full. One with a core of its own can do more, but then only by making edits wait.
+   */
+  private static final int SATURATED_PERCENT = 70;
 
   public boolean isSaturated() {
     return busyPercent >= SATURATED_PERCENT;
@@ -28,7 +28,7 @@ public record Vitals(int busyPercent, int diskMillis) {
 
   /** Returns the percentage of one server's time that more work could have. */
   public int sparePercent() {
-    return Math.max(0, FULL_PERCENT - busyPercent);
+    return Math.max(0, SATURATED_PERCENT - busyPercent);
   }
 
   /** Returns the percentage of one server's time that others would need to take its work. */

@@ -14,6 +14,9 @@ final class VitalsMeter {
 
   private static final long LATE_WRITE_NANOS = MILLISECONDS.toNanos(15);
 
+  /** Writes that each take two ticks may be seen late at only half of them. */
+  private static final double LATE_SHARE = 0.4;
+
   private long sampledNanos;
   private long busyNanosBefore;
   private double busyShare;
@@ -39,7 +42,7 @@ final class VitalsMeter {
     boolean isLate = pendingNanos >= LATE_WRITE_NANOS + 4 * tickDelayNanos;
     lateWriteShare += weight * ((isLate ? 1 : 0) - lateWriteShare);
     if (pendingNanos < pendingNanosBefore + elapsedNanos) {
-      hasLateWrites = lateWriteShare > 0.5;
+      hasLateWrites = lateWriteShare > LATE_SHARE;
     }
     pendingNanosBefore = pendingNanos;
     sampledNanos = nowNanos;
@@ -49,7 +52,7 @@ final class VitalsMeter {
             (int) Math.round(100 * busyShare), (int) Math.min(MAX_DISK_MILLIS, writeNanos / 1e6));
   }
 
-  /** Whether writes do end, but were late for most of the last second. */
+  /** Whether writes do end, but were late for much of the last second. */
   boolean hasLateWrites() {
     return hasLateWrites;
   }

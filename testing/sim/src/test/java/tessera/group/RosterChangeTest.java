@@ -153,6 +153,25 @@ final class RosterChangeTest extends GroupScenario {
 
   @Test
   void aLeaverThatAsksToJoinDoesNotRestartTheSlowFlushOfTheViewThatRemovesIt() {
+    order(new Command.Drain(F));
+    fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 2);
+    long proposed = count(D, VIEWS_PROPOSED);
+
+    // The view that removes F needs E, whose sync takes long, though E is not known to be slow.
+    fleet.server(E).disk().stall(true);
+    fleet.runFor(Duration.ofMillis(800));
+    assertThat(board.roster()).hasSize(4).contains(F);
+    fleet.server(E).disk().stall(false);
+
+    fleet.runFor(Duration.ofSeconds(60));
+    assertThat(board.roster()).hasSize(3).doesNotContain(F);
+    assertThat(count(D, VIEWS_PROPOSED)).isEqualTo(proposed);
+    confirmVia(D);
+    recover();
+  }
+
+  @Test
+  void aLeaverStandsInForASlowMemberInTheViewThatRemovesIt() {
     fleet.pause(E);
     fleet.runFor(Duration.ofSeconds(1));
     for (int edit = 0; edit < 100; edit++) {
@@ -161,16 +180,16 @@ final class RosterChangeTest extends GroupScenario {
     network.narrow(E, 20_000);
     fleet.resume(E);
 
-    // The view that removes F needs E, which takes many seconds to fetch up to the cut.
+    // E would take many seconds to fetch up to the cut.
     order(new Command.Drain(F));
     fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 2);
     long proposed = count(D, VIEWS_PROPOSED);
     fleet.runFor(Duration.ofSeconds(2));
-    assertThat(board.roster()).hasSize(4).contains(F);
+    assertThat(board.roster()).hasSize(3).doesNotContain(F);
+    confirmVia(D);
 
     fleet.runFor(Duration.ofSeconds(60));
-    assertThat(board.roster()).hasSize(3).doesNotContain(F);
-    assertThat(count(D, VIEWS_PROPOSED)).isEqualTo(proposed);
+    assertThat(count(D, VIEWS_PROPOSED)).isLessThanOrEqualTo(proposed + 1);
     confirmVia(D);
     recover();
   }

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
-import tessera.sim.fleet.Submission;
 
 /** Tests that a group works around a server with a late disk, a narrow link or a broken one. */
 final class SickServerTest extends GroupScenario {
@@ -77,12 +76,12 @@ final class SickServerTest extends GroupScenario {
 
     network.narrow(D, 40_000);
     for (int second = 0; second < 4; second++) {
-      keepBusyVia(E, ofSeconds(1), 3_900);
+      keepBusyVia(List.of(E, F), ofSeconds(1), 3_900);
       assertThat(fleet.server(D).metric("slow")).isZero();
     }
 
     saturated = List.of(D);
-    keepBusyVia(E, ofSeconds(3), 3_900);
+    keepBusyVia(List.of(E, F), ofSeconds(3), 3_900);
     assertThat(fleet.server(D).metric("slow")).isOne();
   }
 
@@ -95,7 +94,7 @@ final class SickServerTest extends GroupScenario {
     fleet.restart(D);
 
     saturated = List.of(D);
-    keepBusyVia(E, ofSeconds(25), 10);
+    keepBusyVia(List.of(E), ofSeconds(25), 10);
     assertThat(board.on(D).status()).isEqualTo(Group.Status.MEMBER);
     assertThat(board.hasSequencer(D)).isFalse();
 
@@ -121,23 +120,6 @@ final class SickServerTest extends GroupScenario {
     fleet.pause(E);
     fleet.runFor(ofSeconds(6));
     assertThat(awaitedBy(D)).contains(E);
-  }
-
-  @Test
-  void aRemovalDoesNotWaitForASlowMemberToFlush() {
-    begin(THREE);
-    confirmVia(D, book("aurora", "B1", 0, 10));
-    network.narrow(E, 40_000);
-    keepBusy(ofSeconds(4), 3_900);
-
-    fleet.order(new Command.Drain(F), A, 5);
-    var edits = new ArrayList<Submission>();
-    for (int second = 0; second < 12; second++) {
-      edits.addAll(keepBusy(ofSeconds(1), 3_900));
-      assertThat(edits.subList(0, edits.size() - 90)).allMatch(Submission::isAnswered);
-    }
-
-    assertThat(edits.subList(0, edits.size() - 90)).allMatch(Submission::isConfirmed);
   }
 
   @Test
@@ -206,22 +188,16 @@ final class SickServerTest extends GroupScenario {
     assertThat(count(VIEWS_INSTALLED) + count(TOKENS_PASSED)).isEqualTo(changes);
   }
 
-  private List<Submission> keepBusy(Duration duration, int noteBytes) {
-    return keepBusyVia(D, duration, noteBytes);
+  private void keepBusy(Duration duration, int noteBytes) {
+    keepBusyVia(List.of(D), duration, noteBytes);
   }
 
-  private List<Submission> keepBusyVia(ServerId via, Duration duration, int noteBytes) {
-    var edits = new ArrayList<Submission>();
-    for (long i = 0; i < duration.dividedBy(GAP); i++) {
-      edits.add(
-          fleet
-              .planner("crew")
-              .via(via)
-              .withAttempts(1)
-              .submit(board, annotate("aurora", noteBytes)));
+  private void keepBusyVia(List<ServerId> servers, Duration duration, int noteBytes) {
+    for (int i = 0; i < duration.dividedBy(GAP); i++) {
+      ServerId via = servers.get(i % servers.size());
+      fleet.planner("crew").via(via).withAttempts(1).submit(board, annotate("aurora", noteBytes));
       saturated.forEach(it -> fleet.server(it).stack().clock().addBusyNanos(GAP.toNanos()));
       fleet.runFor(GAP);
     }
-    return edits;
   }
 }

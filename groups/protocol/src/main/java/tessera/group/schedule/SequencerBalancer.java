@@ -37,6 +37,9 @@ public final class SequencerBalancer {
    */
   private static final int MARGIN_DIVISOR = 5;
 
+  /** A saturated server still takes tokens from one that is this much busier. */
+  private static final int BUSY_MARGIN_PERCENT = 10;
+
   /** Heavy traffic is this many times the rate at which a group counts as busy. */
   private static final int HEAVY_FACTOR = 5;
 
@@ -147,7 +150,8 @@ public final class SequencerBalancer {
    */
   public boolean hasTimeForTokens(ServerId taker) {
     Vitals theirs = liveness.vitals(taker);
-    return !theirs.isSaturated() || theirs.sparePercent() > liveness.vitals(self).sparePercent();
+    return !theirs.isSaturated()
+        || theirs.busyPercent() < liveness.vitals(self).busyPercent() - BUSY_MARGIN_PERCENT;
   }
 
   public boolean isFar(ServerId server) {
