@@ -18,7 +18,7 @@ On a rationed link both ends send data every 150 ms, other datagrams once a seco
 | equal servers at the full load | 29 s | 37 s | EQUAL |
 
 The middle column is from a rough trial, as are the other figures for the last two rows before the change.
-Where all servers are behind, rations only slow them all. So a server asks only if most of its neighbours say that they are not saturated. It must also have a group to catch up with, because its death takes 4.5 s to notice meanwhile.
+Where all servers are behind, rations only slow them all. So a server asks only if most of its neighbours say that they are under 90% busy. It must also have a group to catch up with, because its death takes 4.5 s to notice meanwhile.
 
 **The target of 30 s is missed for 90 servers.** That machine can read about 70 datagrams a second while it is cold, and has 89 neighbours. Reconnecting clients take up to 30% of its core.
 The trial reached 28 s by making the machine unreachable for clients at no cost, which a real server cannot do. That was not built.

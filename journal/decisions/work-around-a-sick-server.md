@@ -48,6 +48,6 @@ Only the sequencer admits a server. One that could not reach it stayed `catching
 | Each member's status says whom it reaches. | Every suspicion would send a status for each of thousands of groups. |
 | **Heartbeats name up to three hosts that their sender misses.** | Chosen. The token goes to a member that reaches strictly more of the group, and stays there. |
 
-The first form listed any host that was not steady, which kept tokens from returning after every short fault. It now lists those that were missed for 12 s, or are heard very late.
+The first form listed any host that was not steady, which kept tokens from returning after every short fault. It now lists those that were missed for 12 s, have never been met, or are heard very late.
 
 It acts when the sequencer finds the server gone, after 15 s, which needs no new timer. It does nothing in an outage of more than three hosts.

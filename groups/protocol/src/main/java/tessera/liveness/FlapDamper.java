@@ -50,7 +50,7 @@ final class FlapDamper {
   private boolean steady;
   private boolean wasSuspicionCorrect;
   private boolean isLate;
-  private boolean wasLongMissed;
+  private boolean wasLongMissed = true;
 
   Verdict verdict() {
     return verdict;
@@ -60,7 +60,7 @@ final class FlapDamper {
     return steady;
   }
 
-  /** Returns whether the server was missed for long, and has not been steady since. */
+  /** Returns whether the server has not been steady since it was new, or long missed. */
   boolean wasLongMissed() {
     return wasLongMissed;
   }
@@ -149,6 +149,7 @@ final class FlapDamper {
   /** Drops the verdict, and keeps the record of flaps. */
   void forget(long nowNanos) {
     become(Verdict.UNKNOWN, nowNanos);
+    wasLongMissed = true;
   }
 
   private int recentMistakes(long nowNanos) {

@@ -17,6 +17,9 @@ final class RationPolicy {
 
   private static final long LONG_BACKLOG_NANOS = MILLISECONDS.toNanos(300);
 
+  /** A neighbour that is this busy may have a backlog of its own. */
+  private static final int BEHIND_PERCENT = 90;
+
   private long backloggedSinceNanos = Clock.NEVER;
   private boolean isCatchingUp;
 
@@ -36,7 +39,7 @@ final class RationPolicy {
     int balance = 0;
     for (HeartbeatMonitor neighbour : neighbours) {
       if (neighbour.hasToldVitals()) {
-        balance += neighbour.vitals().isSaturated() ? -1 : 1;
+        balance += neighbour.vitals().busyPercent() >= BEHIND_PERCENT ? -1 : 1;
       }
     }
     return balance > 0;
