@@ -50,7 +50,8 @@ final class FlapDamper {
   private boolean steady;
   private boolean wasSuspicionCorrect;
   private boolean isLate;
-  private boolean wasLongMissed = true;
+  private boolean wasLongMissed;
+  private boolean wasMet;
 
   Verdict verdict() {
     return verdict;
@@ -60,9 +61,9 @@ final class FlapDamper {
     return steady;
   }
 
-  /** Returns whether the server has not been steady since it was new, or long missed. */
+  /** Returns whether the server has yet to be met, or has not been steady since it was long missed. */
   boolean wasLongMissed() {
-    return wasLongMissed;
+    return wasLongMissed || !wasMet;
   }
 
   /**
@@ -82,6 +83,7 @@ final class FlapDamper {
 
   /** Records that the server is alive. Returns true if the verdict or the steadiness changed. */
   boolean onAlive(long nowNanos) {
+    wasMet = true;
     if (verdict == Verdict.SUSPECTED
         && !wasSuspicionCorrect
         && nowNanos - sinceNanos < MISTAKE_NANOS) {
@@ -149,7 +151,7 @@ final class FlapDamper {
   /** Drops the verdict, and keeps the record of flaps. */
   void forget(long nowNanos) {
     become(Verdict.UNKNOWN, nowNanos);
-    wasLongMissed = true;
+    wasMet = false;
   }
 
   private int recentMistakes(long nowNanos) {

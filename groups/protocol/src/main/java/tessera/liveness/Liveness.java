@@ -85,9 +85,6 @@ public interface Liveness {
    */
   void announceReturning(boolean isReturning);
 
-  /** Sets whether this server has any group that it has yet to catch up with. */
-  default void announceCatchingUp(boolean isCatchingUp) {}
-
   /** Returns the load that the server last reported, or 0 if it has not been heard. */
   long load(ServerId server);
 

@@ -102,27 +102,6 @@ final class SickServerTest extends GroupScenario {
   }
 
   @Test
-  void aServerOnRationsStillCountsAndItsDeathIsStillNoticed() {
-    begin(THREE);
-    fleet.crash(F);
-    confirmVia(D);
-    long views = count(VIEWS_INSTALLED);
-
-    fleet.server(E).stack().links().askForRations(ofSeconds(10).toNanos());
-    fleet.runFor(ofSeconds(5));
-    confirmVia(D);
-    fleet.runFor(ofSeconds(8));
-    assertThat(count(VIEWS_INSTALLED)).isEqualTo(views);
-    assertThat(awaitedBy(D)).containsExactly(F);
-
-    fleet.server(E).stack().links().askForRations(ofSeconds(10).toNanos());
-    fleet.runFor(ofSeconds(2));
-    fleet.pause(E);
-    fleet.runFor(ofSeconds(6));
-    assertThat(awaitedBy(D)).contains(E);
-  }
-
-  @Test
   void aWipedServerThatCannotReachTheSequencerIsAdmittedByAnotherMember() {
     begin(THREE);
     confirmVia(D);

@@ -15,17 +15,9 @@ public final class RejoinTracker {
 
   private final Liveness liveness;
   private final Set<GroupId> absent = new HashSet<>();
-  private final Set<GroupId> catchingUp = new HashSet<>();
 
   public RejoinTracker(Liveness liveness) {
     this.liveness = liveness;
-  }
-
-  /** A replica catches up from its opening, even if its group works nowhere. */
-  public void setCatchingUp(GroupId group, boolean isCatchingUp) {
-    if (isCatchingUp ? catchingUp.add(group) : catchingUp.remove(group)) {
-      liveness.announceCatchingUp(!catchingUp.isEmpty());
-    }
   }
 
   public void setAbsent(GroupId group, boolean isAbsent) {

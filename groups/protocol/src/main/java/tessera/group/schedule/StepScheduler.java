@@ -29,9 +29,6 @@ public final class StepScheduler {
 
   private static final int MIN_LOW_PRIORITY_STEPS = 2;
 
-  /** A turn also looks long if the process was paused in it. */
-  private static final long MAX_SHARE_NANOS = MILLISECONDS.toNanos(40);
-
   /**
    * This many queued replicas indicate an event that affects a whole server, so more will follow
    * for a while.
@@ -105,15 +102,13 @@ public final class StepScheduler {
 
   /** Runs as many steps as the budget of one turn allows. */
   public void run() {
-    long lastTurnNanos = 0;
     if (unfinishedNanos != Clock.NEVER) {
       // The event loop does not sleep while work is queued, so this is the length of that turn.
-      lastTurnNanos = clock.nanos() - unfinishedNanos;
-      adaptTo(lastTurnNanos);
+      adaptTo(clock.nanos() - unfinishedNanos);
     }
     pacer.beginTurn();
     runHighPriority();
-    runLowPriority(Math.min(lastTurnNanos / LOW_PRIORITY_DIVISOR, MAX_SHARE_NANOS));
+    runLowPriority();
     unfinishedNanos = lowPriority.isEmpty() ? Clock.NEVER : clock.nanos();
   }
 
@@ -123,13 +118,8 @@ public final class StepScheduler {
     lowPrioritySteps = Math.min(Math.max(wanted, MIN_LOW_PRIORITY_STEPS), most);
   }
 
-  /**
-   * A saturated server takes only a few turns a second. With two steps in each it would need
-   * minutes to admit the server that could relieve it, so those steps also get a share of the time.
-   */
-  private void runLowPriority(long shareNanos) {
-    long beganNanos = lowPriority.isEmpty() ? 0 : clock.stopwatchNanos();
-    for (int step = 0; step < lowPrioritySteps || hasTimeLeft(beganNanos, shareNanos); step++) {
+  private void runLowPriority() {
+    for (int step = 0; step < lowPrioritySteps; step++) {
       if (lowPriority.isEmpty()) {
         catchUps.wakeNext();
       }
@@ -138,12 +128,6 @@ public final class StepScheduler {
       }
       lowPriority.remove().stepAtLowPriority();
     }
-  }
-
-  /** A stopwatch that stands still, as in a simulation, grants no time. */
-  private boolean hasTimeLeft(long beganNanos, long shareNanos) {
-    long spentNanos = shareNanos == 0 ? 0 : clock.stopwatchNanos() - beganNanos;
-    return spentNanos > 0 && spentNanos < shareNanos;
   }
 
   private void runHighPriority() {

@@ -55,15 +55,6 @@ final class StepSchedulerTest {
     assertThat(steps).isEqualTo(4);
   }
 
-  @Test
-  void lowPriorityStepsGetAnEighthOfALongTurn() {
-    clock.setStopwatch(() -> steps * MILLISECONDS.toNanos(1));
-
-    List<Integer> counts = stepsPerTurn(MILLISECONDS.toNanos(160), 0);
-
-    assertThat(counts.subList(1, counts.size() - 1)).containsOnly(20);
-  }
-
   private List<Integer> stepsPerTurn(long otherWorkNanos, long stepNanos) {
     for (int i = 0; i < 1_000; i++) {
       new IdleReplica().wake();

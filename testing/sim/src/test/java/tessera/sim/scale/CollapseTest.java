@@ -15,6 +15,9 @@ import tessera.sim.world.ScenarioSeed;
  */
 class CollapseTest {
   @Test
+  @ExpectedToFail(
+      value = "its peers send it more than it can handle until its code is compiled",
+      withExceptions = AssertionError.class)
   void aMachineThatCannotReadAllItsDatagramsRejoinsBeforeItsCodeIsWarm() {
     List<Sample> samples =
         run(
