@@ -61,7 +61,9 @@ final class FlapDamper {
     return steady;
   }
 
-  /** Returns whether the server has yet to be met, or has not been steady since it was long missed. */
+  /**
+   * Returns whether the server has yet to be met, or has not been steady since it was long missed.
+   */
   boolean wasLongMissed() {
     return wasLongMissed || !wasMet;
   }
