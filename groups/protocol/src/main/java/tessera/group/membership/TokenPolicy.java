@@ -59,6 +59,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
   private final GroupResources resources;
 
   private long tokenTerm;
+  private long termBeganNanos;
   private long stayUntilNanos;
   private boolean hasTurnToReturn;
   private @Nullable GroupPeer balancerTarget;
@@ -89,6 +90,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     long tokenPosition = components.groupLog().tokenPosition();
     if (tokenTerm != tokenPosition) {
       tokenTerm = tokenPosition;
+      termBeganNanos = trigger.nowNanos();
       stayUntilNanos = trigger.nowNanos() + MEASUREMENT_NANOS;
       stayPosition = tokenPosition;
       hasPreferredSent = false;
@@ -184,7 +186,10 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
           && !other.isClosed()
           && (other.isOnRoster() || member.memberStatus().configuration().includes(other.server()))
           && member.reaches(other).orElse(false)) {
-        return member.isSteady() && !missesAnyone(member);
+        // The heartbeats of a member that has just joined may be from before it knew the others.
+        return member.isSteady()
+            && !missesAnyone(member)
+            && components.trigger().isPast(termBeganNanos + MEASUREMENT_NANOS);
       }
     }
     return false;
