@@ -75,6 +75,7 @@
 - [What was renamed after 7e778559, and why `ServerId` was not](names-after-a-release.md)
 - [Showing people's names in place of an identity provider's subjects](names.md)
 - [Using the nearest member](nearest-member.md)
+- [Why a saturated fleet collapsed after a pause](no-collapse.md)
 - [No `seq` of a board means two edits](no-seq-means-two-edits.md)
 - [Nothing is redone after a loss](nothing-is-redone.md)
 - [One command has the directory issue the eras](one-command-issues-the-eras.md)
@@ -94,6 +95,7 @@
 - [Checking real servers from their clients' records](promise-checker.md)
 - [Restarts that do not depend on the history](quick-restarts.md)
 - [Random roster changes in the simulator](random-roster-changes.md)
+- [A late server is sent less](rations.md)
 - [A sole survivor is rebuilt before its era](rebuilding-a-sole-survivor.md)
 - [A command keeps its own record of a rescue](records-of-rescues.md)
 - [A server remembers on disk which deleted groups it has erased](remembering-deletions.md)
@@ -149,5 +151,6 @@
 - [Recoveries and foundings that no server can tell apart](what-no-server-can-tell.md)
 - [Who has the whole history](who-has-the-history.md)
 - [Keeping a corrupted state from spreading to other replicas](witnesses.md)
+- [Working around a sick server](work-around-a-sick-server.md)
 - [Wrong clocks: what may a board make irreversible?](wrong-clocks.md)
 - [Surviving a duplicate server name, or a data folder from another cluster](wrong-name-wrong-folder.md)
