@@ -58,6 +58,25 @@ final class ViewChangeTest extends GroupScenario {
     recover();
   }
 
+  /** A server renews its sessions when it is fenced, and stays the same incarnation. */
+  @Test
+  void aProposalThatIsLostWithItsSessionsIsMadeAgain() {
+    beginWithENextInLine();
+    fleet.crash(D);
+    runUntilNext(E, VIEWS_PROPOSED);
+    // The sessions return one by one, so that a quorum seems within reach at every moment.
+    network.cut(E, H);
+    for (var invitee : List.of(fleet.server(G), fleet.server(H))) {
+      invitee.inNextTurn(invitee.node(0).stack().links()::renewSessions);
+    }
+    fleet.runFor(MOMENT);
+    network.heal();
+
+    assertThat(timeOf(() -> fleet.runUntil(() -> board.hasView(E, F, G, H))))
+        .isLessThan(ofSeconds(2));
+    recover();
+  }
+
   @Test
   void aDeadCoordinatorsHalfInstalledViewIsAdopted() {
     beginWithENextInLine();

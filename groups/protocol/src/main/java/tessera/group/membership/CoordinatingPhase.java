@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,10 @@ final class CoordinatingPhase implements MembershipPhase {
   private final RosterProposal rosterProposal;
   private final ViewChangeReports reports;
   private final Map<GroupPeer, Member> invited = new LinkedHashMap<>();
+
+  /** Nothing is sent twice, so an invitation lapses with the session that carried it. */
+  private final Map<GroupPeer, Integer> sessions = new HashMap<>();
+
   private final Admissions proposed;
   private final long proposedNanos;
 
@@ -101,6 +106,7 @@ final class CoordinatingPhase implements MembershipPhase {
       Member incarnation = peer.incarnation();
       if (incarnation != null) {
         invited.put(peer, incarnation);
+        sessions.put(peer, peer.sessions());
         admit(peer, incarnation, servers);
       }
     }
@@ -187,6 +193,7 @@ final class CoordinatingPhase implements MembershipPhase {
             && memberStatus.activity() == MemberStatus.Activity.CHANGING;
     return member != null
         && member.equals(peer.incarnation())
+        && sessions.getOrDefault(peer, -1) == peer.sessions()
         && !peer.isSuspected()
         && !peers.isBarred(peer)
         && (memberStatus.promise() < number || isWedged);

@@ -137,6 +137,11 @@ public final class GroupPeer implements Links.Source {
     return neighbour.incarnation();
   }
 
+  /** Grows with each session, which loses what was on its way, even to the same incarnation. */
+  public int sessions() {
+    return neighbour.sessions();
+  }
+
   /**
    * Returns whether the registry of names lists this process. If not, schedules a step to look
    * again. Few replicas ever ask, so the registry does not wake them all at each change.
