@@ -17,6 +17,7 @@ import tessera.app.DiffingApp;
 import tessera.board.history.FilteredPage;
 import tessera.board.history.HistoryScan;
 import tessera.board.history.PastState;
+import tessera.group.api.Group;
 
 /** Answers the questions about one board's past. */
 record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
@@ -112,7 +113,10 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
     return new Answer.Past(now.board(), board.app(), now.seq(), now.hash(), 0, now.stateJson());
   }
 
-  /** The rest of the report is of use even if the history cannot be read. */
+  /**
+   * The rest of the report is of use even if the history cannot be read. But a stand-in may lack it
+   * for hours, and leaves the answer to a member that has it.
+   */
   private void addOldestState(PastRequest request, Answer given, Consumer<Answer> answer) {
     if (given instanceof Report.Retention report) {
       resources
@@ -121,10 +125,19 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
               board,
               request,
               scan -> pastOn(scan).oldestSeq(0, seq -> scan.finish(report.withStatesFrom(seq))),
-              found -> answer.accept(found instanceof Report.Retention ? found : report));
+              found ->
+                  answer.accept(
+                      found instanceof Report.Retention || isPeerBetter() ? found : report));
     } else {
       answer.accept(given);
     }
+  }
+
+  private boolean isPeerBetter() {
+    Group group = board.group();
+    return board.editHistory().isIncomplete()
+        && group.roster().servers().stream()
+            .anyMatch(it -> group.isWorkingAt(it) && !group.holdersOfLeavers().contains(it));
   }
 
   private void filter(PastRequest.Filter filter, Consumer<Answer> answer) {

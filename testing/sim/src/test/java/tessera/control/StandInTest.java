@@ -15,11 +15,15 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.PastRequest;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.control.fleet.FleetSettings;
 import tessera.directory.BoardEntry;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -91,6 +95,8 @@ class StandInTest extends FleetScenario {
     ServerId standIn = entry().standIns().get(0).host();
     assertThat(status(A).copying()).isEmpty();
     assertHistoryVia(standIn);
+    assertThat(ask(new PastRequest.Reach(board.name()), standIn))
+        .hasFieldOrPropertyWithValue("oldestStateSeq", 0L);
     assertThat(archivedOn(standIn)).isLessThan(EDITS / 2);
 
     // The history also outlives a restart between the erasure of its replica and the return.
@@ -108,30 +114,27 @@ class StandInTest extends FleetScenario {
 
   @Test
   void aReturningServerSuppliesTheHistoryThatAllOthersHaveLost() {
-    beginWith(5, layout(6).withSmallSettings(), 3);
-    SimulatedBoard board = boards.get(0);
-    ServerId absentee = memberOtherThan(A);
-    edit(board, EDITS);
-    fleet.runFor(Duration.ofMinutes(2));
-    fleet.crash(absentee);
-    fleet.runFor(HALF_A_MINUTE);
-
-    for (ServerId holder : homes.get(0)) {
-      if (!holder.equals(absentee)) {
-        fleet.crash(holder);
-        for (var disk : fleet.server(holder).folder().disks()) {
-          disk.archive().names().forEach(disk.archive()::remove);
-        }
-        fleet.restart(holder);
-      }
-    }
-    fleet.runFor(HALF_A_MINUTE);
-    assertThat(status(A).copying()).isNotEmpty();
+    ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
     fleet.restart(absentee);
     awaitHomes();
 
     assertThat(fleet.counts().getOrDefault("history_edits_lost_total", 0L)).isZero();
     assertHistoryVia(A);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the directory forgets an absentee without asking who else has the history",
+      withExceptions = Violation.class)
+  void anAbsenteeWithTheLastHistoryKeepsItWhenItIsDrained() {
+    ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
+    order(new Command.Drain(absentee), A);
+    fleet.runFor(HALF_A_MINUTE);
+    fleet.restart(absentee);
+    fleet.runFor(Duration.ofMinutes(2));
+
+    Answer page = ask(new Request.History("b0", 0, 1), A);
+    Violation.require(page instanceof Answer.Edits, "no last copy is erased", "%s", page);
   }
 
   @Test
@@ -286,6 +289,29 @@ class StandInTest extends FleetScenario {
 
     assertThat(boards.get(0).epoch()).isZero();
     assertThat(entry().regulars()).isNull();
+  }
+
+  private ServerId leaveTheLastHistoryWithAnAbsentee() {
+    beginWith(5, layout(6).withSmallSettings(), 3);
+    SimulatedBoard board = boards.get(0);
+    ServerId absentee = memberOtherThan(A);
+    edit(board, EDITS);
+    fleet.runFor(Duration.ofMinutes(2));
+    fleet.crash(absentee);
+    fleet.runFor(HALF_A_MINUTE);
+
+    for (ServerId holder : homes.get(0)) {
+      if (!holder.equals(absentee)) {
+        fleet.crash(holder);
+        for (var disk : fleet.server(holder).folder().disks()) {
+          disk.archive().names().forEach(disk.archive()::remove);
+        }
+        fleet.restart(holder);
+      }
+    }
+    fleet.runFor(HALF_A_MINUTE);
+    assertThat(status(A).copying()).isNotEmpty();
+    return absentee;
   }
 
   private static FleetLayout layout(int servers) {
