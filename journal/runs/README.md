@@ -21,6 +21,7 @@
 - [Independent tests of `d3d4c27b` and the fixes since](independent-tests-of-d3d4c27b.md)
 - [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md)
 - [Independent tests of the fixes in format 13](independent-tests-of-format-13.md)
+- [Independent tests of stand-ins](independent-tests-of-stand-ins.md)
 - [Lanes in an interrupted recovery](lanes-in-an-interrupted-recovery.md)
 - [A leftover restart revived a server that had to stay dead](leftover-restart.md)
 - [Accepted losses on real servers](losses-on-real-servers.md)
