@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -71,9 +72,12 @@ final class CommandOutputTest {
       Await.until(
           "the replica is set aside", () -> s1.http.metric("tessera_replicas_set_aside_total") > 0);
       Path segment = s1.firstSegmentWith("doomed");
-      // The front log would mend the last batch, so a later one must follow.
-      createAndAwait(s1, "south");
-      s1.firstSegmentWith("south");
+      // The front log would mend the last batch, so a later one must follow in the same lane.
+      byte[] before = Files.readAllBytes(segment);
+      for (int n = 0; Arrays.equals(Files.readAllBytes(segment), before); n++) {
+        assertThat(n).as("the boards that went to other lanes").isLessThan(30);
+        createAndAwait(s1, "south" + n);
+      }
       s1.kill();
       Files.writeString(
           segment, Files.readString(segment, ISO_8859_1).replace("doomed", "rotten"), ISO_8859_1);

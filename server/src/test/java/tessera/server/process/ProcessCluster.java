@@ -64,7 +64,7 @@ final class ProcessCluster implements AutoCloseable {
       return launch;
     }
 
-    /** Lists the segments of all of its lanes' logs. */
+    /** Lists the segments of all of its lanes' logs, and the front log's files. */
     List<Path> segments() throws IOException {
       try (Stream<Path> files = Files.walk(data)) {
         return files.filter(it -> it.toString().endsWith(".log")).sorted().toList();
@@ -79,7 +79,8 @@ final class ProcessCluster implements AutoCloseable {
 
     private Optional<Path> findSegmentWith(String text) throws IOException {
       for (Path segment : segments()) {
-        if (Files.readString(segment, ISO_8859_1).contains(text)) {
+        if (!segment.startsWith(data.resolve("front"))
+            && Files.readString(segment, ISO_8859_1).contains(text)) {
           return Optional.of(segment);
         }
       }

@@ -179,14 +179,21 @@ final class FrontLogTest {
       if (seed % 2 == 0) {
         server.disks().forEach(SimulatedDisk::garbleEveryTornWrite);
       }
+      int smallest = Integer.MAX_VALUE;
+      boolean ranOnGrownUnit = false;
       for (int run = 0; run < 12; run++) {
         int drawn = 1 << server.random.nextInt(2);
         int sectors = mayUnitGrow ? drawn : run < seed % 13 ? 2 : 1;
         server.disks().forEach(disk -> disk.writeAtOnce(sectors));
         server.start();
-        if (mayUnitGrow && server.lanes.stream().anyMatch(lane -> lane.ledger().wasDamaged())) {
+        if (ranOnGrownUnit && server.lanes.stream().anyMatch(lane -> lane.ledger().wasDamaged())) {
+          server.lanes.stream()
+              .filter(lane -> !lane.ledger().wasDamaged())
+              .forEach(Lane::assertNothingIsLost);
           break;
         }
+        ranOnGrownUnit = sectors > smallest;
+        smallest = Math.min(smallest, sectors);
         server.lanes.forEach(Lane::assertNothingIsLost);
         replayed += server.sum("log_replayed_batches_total");
         work(server, server.random.nextInt(server.random.nextBoolean() ? 5 : 150));
