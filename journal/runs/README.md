@@ -14,6 +14,7 @@
 - [What the changes for the fleet bought on real machines](fleet-on-real-machines.md)
 - [Measuring many phases of one run on a fleet](fleet-runs.md)
 - [The front log and real losses of power](front-log-and-power-cuts.md)
+- [The front log under faults](front-log-under-faults.md)
 - [Lanes, polling and the collector on a full machine](full-machine.md)
 - [Harborline on separate machines, a second time](full-size-again.md)
 - [Independent reviews of changed tests and protocols](independent-reviews.md)
