@@ -2,14 +2,20 @@ package tessera.app;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
-/** Gathers the operations of a {@linkplain DiffingApp#diff diff} into as few edits as it can. */
+/**
+ * Gathers the operations of a {@linkplain DiffingApp#diff diff} into one edit if it can. Several
+ * edits are filled to three quarters, since a program sends each on in its own spelling, and many
+ * JSON libraries put a space after each comma and colon.
+ */
 public final class Steps {
   private final int maxBytes;
   private final List<byte[]> steps = new ArrayList<>();
   private final ByteArrayOutputStream open = new ByteArrayOutputStream();
   private byte[] preamble = new byte[0];
+  private boolean isDivided;
 
   public Steps(int maxBytes) {
     this.maxBytes = maxBytes;
@@ -28,7 +34,7 @@ public final class Steps {
   public void add(byte[] ops) {
     if (!fits(ops.length)) {
       throw new BadInputException("one of the changes is larger than an edit may be");
-    } else if (open.size() + ",]".length() + ops.length > maxBytes) {
+    } else if (open.size() + ",]".length() + ops.length > maxBytes / 4 * 3) {
       endStep();
     }
     if (open.size() == 0 && preamble.length > 0) {
@@ -46,6 +52,7 @@ public final class Steps {
   public void beginEachWith(byte[] ops) {
     endStep();
     preamble = ops.clone();
+    isDivided = true;
   }
 
   private void endStep() {
@@ -59,6 +66,12 @@ public final class Steps {
   /** Returns each step as a JSON array. */
   public List<byte[]> finish() {
     endStep();
+    long joinedBytes = 1 + steps.stream().mapToLong(step -> step.length - 1).sum();
+    if (steps.size() > 1 && !isDivided && joinedBytes <= maxBytes) {
+      steps.forEach(step -> append(Arrays.copyOfRange(step, 1, step.length - 1)));
+      steps.clear();
+      endStep();
+    }
     return List.copyOf(steps);
   }
 }
