@@ -1,6 +1,6 @@
 # How a server's threads share its cores, and when they wait on purpose
 
-**Decision:** A server with several cores leaves gaps on its links and delays events only near saturation, and stolen time is not load. **Status:** still holds.
+**Decision:** A server with several cores leaves gaps on its links and delays events only near saturation, and stolen time is not load. Only lanes are tied to a core, and a paced one sleeps. **Status:** still holds.
 
 ## The problem
 
@@ -32,6 +32,40 @@ So the interval stays at 0.25 ms until the lane is 70% busy or the shared cores 
 One-core servers keep their numbers.
 
 Our first thought was to leave stolen time out of the busy time. Full cores on a host that withholds a fifth would then look 80% busy, and never batch. `SharedCoreLoad` takes the busy share of the time that was granted.
+
+The workload `overload` still holds on three one-core servers, with a warm-up of 40 s: 84% of the best rate is confirmed in the surge, and no view changes.
+
+## Using the lanes' idle time
+
+The shared cores were full while the lanes were 55 to 75% busy. A script placed the threads of nine running servers anew every 3 s, forwards and then backwards through the variants.
+Each cell has the medians of four seconds' p50 and p99, in ms, with moves included. *Priorities* are short slices for lanes, gateways and logs, and a higher nice value for the archive and the compiler.
+
+| a calm host, and a thread writes the front log | 30,000/s | 75,000/s | 100,000/s |
+| --- | --- | --- | --- |
+| as it was | 2.8/15 | 9.1/50 | 23/126 |
+| the archive and the compiler run only on idle cores | 3.0/14 | 10/46 | 25/116 |
+| priorities | 3.3/21 | 9.3/43 | |
+| those, and the archive and the compiler may use all cores | 3.2/20 | 6.3/32 | 19/83 |
+| **those, and so may the gateways and logs** | 3.0/17 | 6.7/29 | 12/76 |
+| those, and so may the lanes | | | 34/183 |
+
+Then the lanes began to write the front log themselves, and spun between paced turns while a write was under way. So we measured again. In brackets are the cores that the host withheld.
+
+| | 30,000/s | 75,000/s | 100,000/s, calm |
+| --- | --- | --- | --- |
+| as it was | 4.1/15 (2.4) | 12/65 (1.0) | 111/439 |
+| paced lanes sleep | 32/133 (9.4) | 24/81 (5.3) | 21/88 |
+| priorities and all cores; lanes spin | 5.8/19 (3.3) | 10/50 (1.2) | 22/832 |
+| the same; lanes yield | 22/73 (6.7) | 14/58 (2.8) | 16/76 |
+| **the same; paced lanes sleep** | 9.4/32 (5.9) | 9.5/38 (2.5) | 12/50 |
+| the same; lanes never poll | 8.5/30 (5.1) | 10/38 (2.3) | 9.3/56 |
+
+- **Priorities alone gain nothing.** The gain comes from the cores, and it is largest when the lanes give them up.
+- **The column for 30,000/s follows the host.** It is possible that sleeping causes some of that stolen time. On a calm host the lanes poll at this rate, and are not paced.
+- **A spinning lane is a bad neighbour.** The kernel never sees its core as idle, and a gateway that lands there gets half of it. That may be why an earlier trial of free threads had a p99 of 2.6 s, but the slow seconds here were next to those of the first row, and may be its backlog.
+- **125,000/s was too much in every variant of the first table.** The lanes took 120 µs an edit, pauses grew to 1.5 s with the backlog, and 78,515 views changed.
+
+The script is `bench/trial/windows` on the branch `trial/jit`.
 
 ## The collector
 

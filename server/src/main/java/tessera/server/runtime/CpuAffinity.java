@@ -77,6 +77,8 @@ public final class CpuAffinity {
           names.put(thread, name);
           if (!name.equals(pinned.get(thread))) {
             pin(thread, placement.coresOf(name));
+            long number = Long.parseLong(thread.getFileName().toString());
+            placement.priorityOf(name).ifPresent(priority -> priority.giveTo(number));
           }
         } catch (IOException e) {
           if (Files.exists(thread)) {

@@ -15,7 +15,7 @@ final class ThreadPacer {
 
   private long latestNanos = System.nanoTime();
 
-  long leftNanos(long periodNanos) {
+  private long leftNanos(long periodNanos) {
     return latestNanos + periodNanos - System.nanoTime();
   }
 

@@ -126,9 +126,9 @@ final class StartupTest {
           () ->
               coresOf(server, "protocol\n").equals(own.subList(0, 1))
                   && coresOf(server, "protocol-1").equals(own.subList(1, 2))
-                  && coresOf(server, "gateway").equals(own.subList(2, 3))
-                  && coresOf(server, "log-writer").equals(own.subList(2, 3))
-                  && coresOf(server, "udp-sender").equals(own.subList(2, 3))
+                  && coresOf(server, "gateway").equals(own)
+                  && coresOf(server, "log-writer").equals(own)
+                  && coresOf(server, "udp-sender").equals(own)
                   && coresOf(server, "VM Thread").equals(own));
     }
   }

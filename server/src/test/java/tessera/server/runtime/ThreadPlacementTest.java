@@ -3,11 +3,14 @@ package tessera.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.io.ThreadPriority;
 
 final class ThreadPlacementTest {
   @ParameterizedTest
@@ -15,12 +18,12 @@ final class ThreadPlacementTest {
       delimiter = '|',
       value = {
         "5     | 1 | 5 5 5 5 5",
-        "5,2   | 1 | 5 2 2 2 5,2",
-        "4-6   | 2 | 4 5 6 6 6 4,5,6",
-        "0-3,9 | 3 | 0 1 2 3,9 3,9 3,9 0,1,2,3,9",
+        "5,2   | 1 | 5 5,2 5,2 5,2 5,2",
+        "4-6   | 2 | 4 5 4,5,6 4,5,6 4,5,6 4,5,6",
+        "0-3,9 | 3 | 0 1 2 0,1,2,3,9 0,1,2,3,9 0,1,2,3,9 0,1,2,3,9",
         "5,2   | 2 | 5,2 5,2 5,2 5,2 5,2 5,2"
       })
-  void lanesGetCoresOfTheirOwnWhileAThirdRemainsForTheRest(
+  void onlyLanesStayOnACoreAndOnlyWhileAThirdRemainsForTheRest(
       String cpus, int lanes, String expected) {
     var placement = new ThreadPlacement(CpuList.parse(cpus), lanes);
 
@@ -31,6 +34,17 @@ final class ThreadPlacementTest {
                 .map(thread -> placement.coresOf(thread).toString())
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void threadsThatNoEditWaitsForGiveWay() {
+    var placement = new ThreadPlacement(CpuList.parse("0-2"), 2);
+
+    assertThat(List.of("protocol-1", "gateway-2-1", "GC Thread#0"))
+        .allSatisfy(it -> assertThat(placement.priorityOf(it)).contains(ThreadPriority.URGENT));
+    assertThat(List.of("archive", "C2 CompilerThre"))
+        .allSatisfy(it -> assertThat(placement.priorityOf(it)).contains(ThreadPriority.BACKGROUND));
+    assertThat(placement.priorityOf("C1 CompilerThre")).isEmpty();
   }
 
   @ParameterizedTest
