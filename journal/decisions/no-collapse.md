@@ -33,8 +33,8 @@ A second series, at 12,000, was worse. Its host withheld 1.6 cores, and the serv
 | further change | result | fate |
 | --- | --- | --- |
 | Reminders of moves wait while turns are long. | Their share of the profile fell from 16% to 6%. No gain in goodput could be told. | kept |
-| Low-priority steps get an eighth of a long turn. | The one run without it had no shedding. | on `unlanded/sick-rations-and-share` |
-| A returning server with time to spare stops being slow. | It was slow for 5 s instead of 28 s. Goodput fell to 1,100. | on `unlanded/sick-switches` |
+| Low-priority steps get an eighth of a long turn. | The one run without it had no shedding. | in [a patch](../experiments/patches/rations-and-time-share.diff) |
+| A returning server with time to spare stops being slow. | It was slow for 5 s instead of 28 s. Goodput fell to 1,100. | in [a rough patch](../experiments/patches/needed-server-is-not-slow.diff) |
 
 **What is left.** A turn of 375 ms counts as a pause, which still makes a server shed all its work. That is the likely cause of the shedding in the second series, but its logs were not kept.
 Forwarded edits also bypass admission, so that thousands are in flight and many time out. A thousand view changes took 40% of a survivor's time for 4 s.

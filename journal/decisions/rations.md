@@ -1,6 +1,6 @@
 # A late server is sent less
 
-**Decision:** Load balancers get a probe of their own. Rations were built, on the branch `unlanded/sick-rations-and-share`, and are not in use. **Status:** open.
+**Decision:** Load balancers get a probe of their own. Rations were built, in [a patch](../experiments/patches/rations-and-time-share.diff), and are not in use. **Status:** open.
 
 ## The problem
 
@@ -11,7 +11,7 @@ They queued for seconds, so its echoes were too old for it to count as alive. It
 
 On a rationed link both ends send data every 150 ms, other datagrams once a second, and no hellos. Their timeouts are 12 times as long.
 
-| longest wait, simulated | before | any backlog asks | the branch |
+| longest wait, simulated | before | any backlog asks | the patch |
 | --- | --- | --- | --- |
 | 18 servers, one 11 times slower | 38 s | 18 s | 20 s |
 | 90 servers, one 14 times slower | no end | 39 s | 38 s |
