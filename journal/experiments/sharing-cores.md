@@ -65,7 +65,7 @@ Then the lanes began to write the front log themselves, and spun between paced t
 - **A spinning lane is a bad neighbour.** The kernel never sees its core as idle, and a gateway that lands there gets half of it. That may be why an earlier trial of free threads had a p99 of 2.6 s, but the slow seconds here were next to those of the first row, and may be its backlog.
 - **125,000/s was too much in every variant of the first table.** The lanes took 120 µs an edit, pauses grew to 1.5 s with the backlog, and 78,515 views changed.
 
-The script is `bench/trial/windows` on the branch `trial/jit`.
+The script is `bench/trial/windows`, in [this patch](patches/sharing-cores.diff).
 
 ## The collector
 
