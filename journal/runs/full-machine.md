@@ -61,7 +61,7 @@ The price is pauses of up to 105 ms while boards were filled, and of 430 ms on a
 
 ## The result
 
-`7e172718` and `e0cb4d6d` took turns on one machine, each with its own rig. [performance.md](../../docs/performance.md#nine-servers-on-one-machine) has the command. Only the first run of `7e172718` was starved, by 59 s.
+`7e172718` and `e0cb4d6d` took turns on one machine, each with its own rig. [The ladder of `e0cb4d6d`](variants-of-the-nine-servers.md#the-ladder) has the command. Only the first run of `7e172718` was starved, by 59 s.
 
 | servers | rig | most applied, thousands a second | 30,000/s: p50; p99, ms | 75,000/s: p50; p99 | generator, µs an edit over the run |
 | --- | --- | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 **Finding:** In the one undisturbed pair of runs, latency below saturation fell by a quarter to a half. Capacity did not change.
 **Commits:** `4608ac68` (before) and `dc38a8b0` (after).
 
-The commits took turns on one 32-core virtual machine, with the command in [performance.md](../../docs/performance.md#nine-servers-on-one-machine). Each used its own generator.
+The commits took turns on one 32-core virtual machine, with the command in [the ladder of `e0cb4d6d`](variants-of-the-nine-servers.md#the-ladder). Each used its own generator.
 A server of this rig has two cores and one lane, so the runs say nothing about what lanes gain.
 
 *Withheld* is the time that the machine's processors waited for the host's, in a run of 100 to 155 s. Above about 30 s the host is starved, as it was in the first four runs.
