@@ -299,8 +299,7 @@ public final class Backup {
     BackupManifest saved = manifest.lacking(missing);
     writtenOff.addAll(retired.writtenOff());
     writtenOff.removeAll(boardBackups.keySet());
-    new OriginBackup(cluster, width, saved.boards(), sources)
-        .start(List.copyOf(writtenOff), origin -> done.accept(saved.from(origin)));
+    new OriginBackup(cluster, width, saved, sources).start(List.copyOf(writtenOff), done);
   }
 
   /** Returns the boards of which the cluster may have history that {@link #addHistories} lacks. */
