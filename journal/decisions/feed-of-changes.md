@@ -19,6 +19,7 @@ A consumer that stores its cursor with its rows must miss and repeat nothing, on
 
 - **An empty page needs a survey that began after the request.** Otherwise "nothing new" could predate an edit that the consumer has seen confirmed.
 - **Each server that is asked keeps its own table of heads,** and surveys only while it is asked, every 25 to 500 ms by the fleet's size. One keeper for each zone would save messages with many consumers, but adds a hop and a failover. Labels travel only when their digest changes.
+- **A `jump` passes over the edits that a loss has renumbered.** They were applied under their old numbers, so a replay under the new ones gave another hash (seed 1004 of `FeedSwarmTest`). Most were passed over anyway, for want of a base before them. They are recognised by the step of one that follows them, which a backup keeps too.
 - **`undeleted` follows the edits,** like `deleted`, because only the latest condition is known.
 - **Search takes candidates from the survey, confirms them with default reads, and repeats until two rounds agree.** One round can see a moving ship twice or not at all.
 

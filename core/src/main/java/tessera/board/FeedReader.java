@@ -38,7 +38,7 @@ record FeedReader(Board board, ReadHandler reads, CommitParticipant participant)
   private void judgePlace(CatalogRequest.ReadEdits request, Consumer<Answer> answer) {
     EraMark after = request.after();
     long shared = Math.min(after.seq(), Math.min(after.era().sharedThrough(era()), board.seq()));
-    long resumed = board.jumps().skipGapsAfter(board.jumps().lastSeqUpTo(shared));
+    long resumed = board.jumps().skipRenumberedAfter(board.jumps().lastSeqUpTo(shared));
     if (resumed != after.seq() || shared != after.seq()) {
       answer.accept(new CatalogAnswer.Jump(resumed));
     } else {

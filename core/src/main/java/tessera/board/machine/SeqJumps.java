@@ -85,6 +85,24 @@ public final class SeqJumps {
     return reached;
   }
 
+  /**
+   * Works like {@link #skipGapsAfter}, but also passes the edits that a loss has renumbered, whose
+   * hashes and versions are those of their former numbers. They lie between the loss's gap and a
+   * step of one.
+   */
+  public long skipRenumberedAfter(long seq) {
+    long reached = skipGapsAfter(seq);
+    for (int i = 1; i < jumps.size(); i++) {
+      Jump step = jumps.get(i);
+      if (step.nextSeq() == step.keptSeq() + 1
+          && jumps.get(i - 1).nextSeq() <= reached
+          && reached <= step.keptSeq()) {
+        reached = skipGapsAfter(step.nextSeq());
+      }
+    }
+    return reached;
+  }
+
   /** Returns the {@code seq} at which the next gap begins, or the highest number if none does. */
   public long nextGapFrom(long seq) {
     return jumps.stream()

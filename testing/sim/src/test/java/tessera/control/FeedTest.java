@@ -21,6 +21,7 @@ import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.FeedCursor;
 import tessera.api.FeedEvent;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -135,6 +136,28 @@ class FeedTest extends FleetScenario {
 
     assertThat(drain()).containsExactly("north JUMP " + (north.seq() - 1), "north " + north.seq());
     assertThat(consumer.hashOf("north")).isEqualTo(north.on(F).stateHash());
+  }
+
+  /** A board's first edit has a base, so the state before the renumbered edit could be given. */
+  @Test
+  void aSnapshotStandsInForTheEditsThatALossHasRenumbered() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", D, E, F);
+    drain();
+    fleet.crash(E, F);
+    fleet
+        .planner("ines")
+        .withAttempts(1)
+        .via(D)
+        .submit(north, Ops.addBerth("unsure"), Ops.book("c", "unsure", 0, 1));
+    fleet.runFor(Duration.ofSeconds(10));
+    var rescue = ask(new Command.AcceptLoss(List.of(E, F), "north", true), A);
+    assertThat(rescue)
+        .isInstanceOfSatisfying(Report.Rescue.class, it -> assertThat(it.unsure()).hasSize(1));
+    confirm(north, D);
+
+    assertThat(drain()).containsExactly("north JUMP " + (north.seq() - 1), "north " + north.seq());
+    assertThat(consumer.hashOf("north")).isEqualTo(north.on(D).stateHash());
   }
 
   @Test
