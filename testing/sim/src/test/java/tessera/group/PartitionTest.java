@@ -121,7 +121,11 @@ final class PartitionTest extends GroupScenario {
     assertThat(count(VIEWS_PROPOSED)).isZero();
     assertThat(timeOf(() -> confirmVia(E))).isLessThan(MOMENT);
     fleet.runUntil(() -> board.hasView(D, E));
+    // The token then goes once to the middle, which reaches both ends.
+    fleet.runUntil(() -> board.hasView(E, D, F));
     assertViewsHoldStill();
+    assertThat(count(VIEWS_PROPOSED)).isEqualTo(2);
+    assertThat(board.sequencer()).contains(E);
     recover();
   }
 
