@@ -170,7 +170,7 @@ public final class HttpRoutes {
           command(POST, "/v1/adopt", RequestKind.ADOPT, it -> CommandParser.adopt(it.message())),
           new Route(GET, "/metrics", Exchange::metrics),
           new Route(GET, HEALTH_PATH, Exchange::health),
-          new Route(GET, READINESS_PATH, Exchange::readiness),
+          new Route(GET, READINESS_PATH, RequestKind.READINESS, Exchange::readiness),
           new Route(GET, WEBSOCKET_PATH, Exchange::notAnUpgrade),
           new Route(GET, "/(?:v1)?", Exchange::frontPage));
 

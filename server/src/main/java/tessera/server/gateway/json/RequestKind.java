@@ -38,6 +38,7 @@ public enum RequestKind {
   EDIT_TIMES("", "minutes cluster server"),
   POLICY("", "usage"),
   RELAY("", "path"),
+  READINESS("", "for"),
   REPLICAS("", "cluster server"),
   SAMPLE("", "at cluster server"),
 
