@@ -76,8 +76,11 @@ final class AdoptionCheck {
 
   /** A status lists each copy under one holder, and does not say when the others set it aside. */
   private boolean wasSetAsideBefore(Listing now) {
+    long atMillis = requireNonNull(now.copy.setAsideAt());
+    // A time that the adoptee's clock has yet to reach was noted before that clock was set back.
     boolean isOld =
-        requireNonNull(now.copy.setAsideAt()) < requireNonNull(beganMillis.get(now.adoptee));
+        atMillis < requireNonNull(beganMillis.get(now.adoptee))
+            || atMillis > fleet.server(now.adoptee).wallMillis();
     return before.stream()
         .filter(it -> it.copy.board().equals(now.copy.board()))
         .anyMatch(
