@@ -45,6 +45,8 @@ final class RpcStreams {
 
   private static final int SHARE_BYTES = 64 << 10;
 
+  private static final int OVERTAKING_BYTES = 8 << 10;
+
   /**
    * The hard limit for {@link #offer}. It leaves room for the largest board on top of the soft
    * limit.
@@ -94,6 +96,21 @@ final class RpcStreams {
    */
   static int streamOf(long feed) {
     return FIRST_FEED + Math.floorMod(feed, FEED_STREAMS);
+  }
+
+  /**
+   * Returns the stream for the answer to a read. A few edits overtake a backlog, such as the copy
+   * of a history on a narrow link, unless the calls that they would join are waiting too.
+   */
+  int streamFor(ServerId peer, Answer read) {
+    boolean overtakes =
+        read instanceof Answer.Edits page
+            && page.bases().isEmpty()
+            && streamTo(peer, BULK).bytesAhead() > 2 * OVERTAKING_BYTES
+            && streamTo(peer, CALLS).queuedBytes() < OVERTAKING_BYTES
+            && page.events().stream().mapToLong(edit -> edit.opsJson().length).sum()
+                < OVERTAKING_BYTES;
+    return overtakes ? CALLS : BULK;
   }
 
   /** Queues a message if there is room, and otherwise returns null. */
