@@ -82,7 +82,6 @@ final class RpcStream implements Links.Source {
   private final boolean isUrgent;
   private final ArrayDeque<QueuedMessage> queue = new ArrayDeque<>();
   private long queuedBytes;
-  private int lastMessageBytes;
 
   /** The frames of the message that is arriving, or only its first if it is cut short. */
   private final List<byte[]> arriving = new ArrayList<>(0);
@@ -107,11 +106,6 @@ final class RpcStream implements Links.Source {
     return queuedBytes < MAX_QUEUED_BYTES;
   }
 
-  /** The link takes a message whole, so a large one may be under way although none is queued. */
-  long bytesAhead() {
-    return Math.max(queuedBytes, lastMessageBytes);
-  }
-
   long queuedBytes() {
     return queuedBytes;
   }
@@ -125,7 +119,6 @@ final class RpcStream implements Links.Source {
    * drop an expendable one.
    */
   QueuedMessage send(byte[] message, boolean expendable, Counter total) {
-    lastMessageBytes = message.length;
     return send(message, expendable, total, CopyRoom.Claim.UNCOUNTED);
   }
 

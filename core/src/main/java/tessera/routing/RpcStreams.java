@@ -2,9 +2,11 @@ package tessera.routing;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,10 @@ final class RpcStreams {
   private final Counter queuedBytes;
   private final Counter outsizeBytes;
   private final Map<ServerId, @Nullable RpcStream[]> byPeer = new HashMap<>();
+
+  /** Their last page of a copy was large. The link takes it whole, so no queue here shows it. */
+  private final Set<ServerId> copyingPeers = new HashSet<>();
+
   private Consumer<ServerId> backlogListener = peer -> {};
   private BiPredicate<ServerId, Long> isCallForCut = (peer, call) -> false;
 
@@ -99,14 +105,21 @@ final class RpcStreams {
   }
 
   /**
-   * Returns the stream for the answer to a read. A few edits overtake a backlog, such as the copy
-   * of a history on a narrow link, unless the calls that they would join are waiting too.
+   * Returns the stream for the answer to a read. A few edits overtake the copy of a history, which
+   * is slow on a narrow link, unless the calls that they would join are waiting too.
    */
   int streamFor(ServerId peer, Answer read) {
+    if (read instanceof Answer.PackedEdits copied) {
+      if (copied.parcel().length > 2 * OVERTAKING_BYTES) {
+        copyingPeers.add(peer);
+      } else {
+        copyingPeers.remove(peer);
+      }
+    }
     boolean overtakes =
         read instanceof Answer.Edits page
             && page.bases().isEmpty()
-            && streamTo(peer, BULK).bytesAhead() > 2 * OVERTAKING_BYTES
+            && copyingPeers.contains(peer)
             && streamTo(peer, CALLS).queuedBytes() < OVERTAKING_BYTES
             && page.events().stream().mapToLong(edit -> edit.opsJson().length).sum()
                 < OVERTAKING_BYTES;
