@@ -93,7 +93,8 @@ Three servers on ext4 loop devices were shut down together without a flush eleve
 and with polling. No confirmed edit was lost, and no start found damage. That drops the page cache, but not a device's own cache.
 
 Two faults were found late. A job that emptied only a lane's segments went unnoticed for up to 100 ms of confirmations, so that
-segment is now checked after each front write. And a replay cannot move a batch to fit a larger write unit, which is a known issue.
+segment is now checked after each front write. And a replay cannot move a batch to fit a write unit that has grown since the crash, so a torn
+write could destroy the batches before it. Such a batch is now written into a copy of its segment, which then takes the segment's name.
 
 ## What it costs
 

@@ -74,6 +74,30 @@ final class FileDiskTest {
   }
 
   @Test
+  void aWriteInACopyKeepsWhatWasSyncedAndLeavesTheOldFileUntouched() throws Exception {
+    try (FileDisk disk = open()) {
+      disk.create(7, SEGMENT_BYTES, new byte[2 * Disk.SECTOR_BYTES], results::add);
+      runUntil(() -> results.contains(true));
+      disk.write(7, 100, new byte[] {1}, () -> results.add("first"));
+      runUntil(() -> results.contains("first"));
+      Path old = Files.createLink(directory.resolve("old"), SegmentFiles.pathOf(directory, 7));
+      byte[] before = Files.readAllBytes(old);
+
+      disk.writeInCopy(7, 101, new byte[] {2, 9}, 1, MARK, () -> {});
+      disk.write(7, 102, new byte[] {3}, () -> results.add("last"));
+      runUntil(() -> results.contains("last"));
+
+      assertThat(old).hasBinaryContent(before);
+    }
+
+    try (FileDisk disk = open()) {
+      assertThat(disk.readNow(7, 99, 5)).containsExactly(0, 1, 2, 3, 0);
+      assertThat(disk.readNow(7, MARK.offset(), 3)).containsExactly(4, 5, 0);
+      assertThat(disk.readMarkCopy(1)).startsWith(4, 5, 0);
+    }
+  }
+
+  @Test
   void aSegmentWithoutATrailerHasItsMarksInTheCopyAlone() throws Exception {
     try (FileDisk disk = open()) {
       create(disk, 7);

@@ -118,6 +118,15 @@ public interface Disk {
   }
 
   /**
+   * Writes bytes whose first unit also holds synced ones, so that no power loss can harm those. It
+   * copies the whole segment, and {@linkplain #awaitsRoom waits} for room to do so.
+   */
+  default void writeInCopy(
+      long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
+    writeFrom(segment, offset, buffer, length, mark, synced);
+  }
+
+  /**
    * Returns the copy of the slot's latest mark, which may be padded, empty or garbage. Only
    * recovery may call this.
    */

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.Formats;
 import tessera.log.FrontFixture.Lane;
 import tessera.sim.world.SimulatedDisk;
@@ -145,14 +144,11 @@ final class FrontLogTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void norDoesItLoseAnyUnnoticedIfTheWriteUnitGrows(int lanes) {
+  void norDoesItLoseAnyIfTheWriteUnitGrows(int lanes) {
     crashOften(lanes, true);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replayed batch keeps its position, in a unit that also holds synced ones",
-      withExceptions = AssertionError.class)
   void aReplayOnADeviceWithALargerUnitHarmsNoEarlierBatch() {
     for (int seed = 0; seed < 10; seed++) {
       var server = new FrontFixture(seed, 2).start().getBusy();
@@ -179,21 +175,11 @@ final class FrontLogTest {
       if (seed % 2 == 0) {
         server.disks().forEach(SimulatedDisk::garbleEveryTornWrite);
       }
-      int smallest = Integer.MAX_VALUE;
-      boolean ranOnGrownUnit = false;
       for (int run = 0; run < 12; run++) {
         int drawn = 1 << server.random.nextInt(2);
         int sectors = mayUnitGrow ? drawn : run < seed % 13 ? 2 : 1;
         server.disks().forEach(disk -> disk.writeAtOnce(sectors));
         server.start();
-        if (ranOnGrownUnit && server.lanes.stream().anyMatch(lane -> lane.ledger().wasDamaged())) {
-          server.lanes.stream()
-              .filter(lane -> !lane.ledger().wasDamaged())
-              .forEach(Lane::assertNothingIsLost);
-          break;
-        }
-        ranOnGrownUnit = sectors > smallest;
-        smallest = Math.min(smallest, sectors);
         server.lanes.forEach(Lane::assertNothingIsLost);
         replayed += server.sum("log_replayed_batches_total");
         work(server, server.random.nextInt(server.random.nextBoolean() ? 5 : 150));

@@ -142,6 +142,13 @@ final class ObservedDisk implements Disk {
   }
 
   @Override
+  public void writeInCopy(
+      long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
+    byte[] bytes = Arrays.copyOf(buffer, length);
+    disk.writeInCopy(segment, offset, bytes, length, mark, observe(bytes, synced));
+  }
+
+  @Override
   public byte[] readMarkCopy(int slot) {
     return disk.readMarkCopy(slot);
   }

@@ -212,12 +212,28 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void write(long segment, int offset, byte[] bytes, Runnable synced) {
-    write(segment, offset, bytes, synced, () -> {});
+    File file = file(segment);
+    write(segment, offset, bytes, synced, () -> tear(file, offset, bytes));
   }
 
   @Override
   public void writeFrom(
       long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
+    File file = file(segment);
+    byte[] bytes = Arrays.copyOf(buffer, length);
+    write(segment, offset, bytes, mark, synced, () -> tear(file, offset, bytes));
+  }
+
+  @Override
+  public void writeInCopy(
+      long segment, int offset, byte[] buffer, int length, Mark mark, Runnable synced) {
+    File file = file(segment);
+    byte[] bytes = Arrays.copyOf(buffer, length);
+    write(segment, offset, bytes, mark, synced, maybe(() -> file.put(offset, bytes, 0, length)));
+  }
+
+  private void write(
+      long segment, int offset, byte[] bytes, Mark mark, Runnable synced, Runnable tearBytes) {
     File file = file(segment);
     boolean isInFile = mark.offset() < file.size;
     Runnable marked =
@@ -230,12 +246,13 @@ public final class SimulatedDisk implements Disk {
         };
     Runnable torn =
         () -> {
+          tearBytes.run();
           if (isInFile) {
             tear(file, mark);
           }
           tearCopy(mark);
         };
-    write(segment, offset, Arrays.copyOf(buffer, length), marked, torn);
+    write(segment, offset, bytes, marked, torn);
   }
 
   private static void putMark(File file, int offset, byte[] bytes) {
@@ -297,7 +314,6 @@ public final class SimulatedDisk implements Disk {
           synced.run();
         },
         () -> {
-          tear(file, offset, bytes);
           tornWrite = new Extent(segment, offset, bytes.length);
           torn.run();
         });
