@@ -40,12 +40,13 @@ import tessera.client.TesseraException;
     name = "tessera bench",
     description = "Offers a workload at its own pace, times every edit, and checks the answers.",
     footer = "docs/bench.md has examples, and says what each figure means.",
+    subcommands = ReadCommand.class,
     sortOptions = false,
     usageHelpWidth = 100)
 public final class Bench implements Callable<Integer> {
-  private static final int WRONG = 1;
+  static final int WRONG = 1;
   private static final int COULD_NOT_RUN = 2;
-  private static final int MISSED = 3;
+  static final int MISSED = 3;
 
   @Mixin Options options = new Options();
 
@@ -95,25 +96,29 @@ public final class Bench implements Callable<Integer> {
             options.out != null ? options.out : Path.of("target", "bench", name));
     PrintStream terminal = System.err;
     Report report;
-    try (var progress = new PrintStream(out.resolve("progress.log").toFile(), UTF_8)) {
+    var readers = new ReaderProcess(workload, out);
+    try (readers;
+        var progress = new PrintStream(out.resolve("progress.log").toFile(), UTF_8)) {
       if (options.brief) {
         System.setErr(progress);
       }
-      report = run(name, workload, out);
+      report = run(name, workload, out, readers);
     } finally {
       System.setErr(terminal);
     }
-    return publish(report, out);
+    int ofLoad = publish(report, out);
+    int ofReaders = readers.publish(report);
+    return ofLoad == 0 || ofReaders == WRONG ? ofReaders : ofLoad;
   }
 
-  private Report run(String name, Workload workload, Path out)
+  private Report run(String name, Workload workload, Path out, ReaderProcess readers)
       throws IOException, InterruptedException {
     if (!options.urls.isEmpty()) {
       String token =
           options.secretFile != null
               ? Launcher.OWN.adminToken(options.secretFile)
               : requireNonNull(options.token);
-      return new Run(name, options, workload, options.urls, token, null).call();
+      return new Run(name, options, workload, options.urls, token, null).call(readers);
     }
     try (var cluster = new LocalCluster(options.clusterSettings(workload, out))) {
       if (workload.count("prepare") > 0) {
@@ -123,7 +128,8 @@ public final class Bench implements Callable<Integer> {
       if (workload.faultKind() == FaultKind.STALL) {
         cluster.giveOwnDisk(requireNonNull(options.victim));
       }
-      return new Run(name, options, workload, cluster.urls(), cluster.found(), cluster).call();
+      return new Run(name, options, workload, cluster.urls(), cluster.found(), cluster)
+          .call(readers);
     }
   }
 

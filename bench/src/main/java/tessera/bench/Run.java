@@ -89,14 +89,15 @@ final class Run {
     this.seconds = workload.count("seconds");
   }
 
-  Report call() throws IOException, InterruptedException {
+  Report call(ReaderProcess readers) throws IOException, InterruptedException {
     try (var log =
         options.counterLog == null ? CounterLog.none() : CounterLog.to(options.counterLog)) {
-      return run(log);
+      return run(log, readers);
     }
   }
 
-  private Report run(CounterLog log) throws IOException, InterruptedException {
+  private Report run(CounterLog log, ReaderProcess readers)
+      throws IOException, InterruptedException {
     try (var client = TesseraClient.builder(seeds, () -> token).build()) {
       servers = Retry.of(client.openSession()::placement).join().servers();
     }
@@ -151,7 +152,9 @@ final class Run {
         cluster.pinGeneratorThreads(Load.THREAD_NAME);
       }
       Instant started = awaitStart(log);
+      readers.start(seeds, token, name, started);
       Observed observed = offer(load, faults, surge, started, log);
+      readers.awaitEnd();
       check(load);
       log.onChecked(extras.count(RunCounts.Count.BOARDS_CHECKED), extras.wrongAnswers());
       extras.count(RunCounts.Count.BOARDS, load.boards());

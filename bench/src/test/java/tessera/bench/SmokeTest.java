@@ -81,6 +81,28 @@ final class SmokeTest {
   }
 
   @Test
+  void readersGetRightAnswersBesideTheLoad() throws IOException {
+    int exit =
+        Bench.execute(
+            "--workload=smoke",
+            "--servers=3",
+            "--set=idle=0",
+            "--set=warmup=5",
+            "--set=consumers=2",
+            "--set=readers=catch-up:2 follow:3 past:1 list:1 search:1 search-all:1",
+            "--data=" + dir,
+            "--out=" + dir,
+            "--server-java-opts=" + SMALL_JVM);
+
+    assertThat(exit).isIn(0, Bench.MISSED);
+    assertThat(dir.resolve("readers.txt"))
+        .content()
+        .hasLineCount(6)
+        .containsPattern("search-all:\\S+ n [1-9]")
+        .doesNotContain("WRONG", "failed");
+  }
+
+  @Test
   void twoLoadMachinesShareARunningClusterAndTheirReportsMerge() throws Exception {
     try (var cluster =
         new LocalCluster(

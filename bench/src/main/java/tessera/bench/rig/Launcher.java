@@ -21,7 +21,7 @@ public record Launcher(Path script) {
         command("token", "--secret-file=" + secretFile, "--subject=" + subject, "--admin"));
   }
 
-  ProcessBuilder command(String... args) {
+  public ProcessBuilder command(String... args) {
     var words = new ArrayList<>(List.of(args));
     words.add(0, script.toAbsolutePath().toString());
     return new ProcessBuilder(words);

@@ -52,6 +52,7 @@ public final class Workload {
       int seconds = workload.ladder().size() * workload.count("rungSeconds");
       settings.put("seconds", Integer.toString(seconds));
     }
+    workload.readers().forEach(step -> settings.put("seconds", "" + step.toSecond()));
     return workload;
   }
 
@@ -91,6 +92,10 @@ public final class Workload {
         .toList();
   }
 
+  public List<Step> readers() {
+    return Step.parse(requireNonNull(settings.get("readers")));
+  }
+
   /** How often boards have 3, 5, 7 and 9 replicas. */
   int[] replicaRatio() {
     return Pattern.compile(":")
@@ -103,7 +108,7 @@ public final class Workload {
     settings.forEach(
         (key, value) -> {
           switch (key) {
-            case "name", "plot" -> {}
+            case "name", "plot", "readers" -> {}
             case "coresEach" ->
                 require(value.matches("auto|\\d+"), "coresEach is a number, or auto");
             case "ladder" ->
