@@ -29,6 +29,7 @@
 - [Five bugs in multi-board edits that a code review found](multi-board-review.md)
 - [Nine servers, before and after one sync, lanes and the archive](nine-servers-measured-again.md)
 - [Recovering on one core: a zone that returns, and a loss of power](one-core-recovery.md)
+- [The feed, the past, the listing and search under load](readers-under-load.md)
 - [An independent test of the past, diffs, labels, the feed, search and the policy](the-six-additions-as-a-user.md)
 - [Three permanent stalls that random seeds found](three-permanent-stalls.md)
 - [Torture runs up to `cc0d66a2`, with 49 checks](torture-runs-with-49-checks.md)

@@ -41,7 +41,7 @@ final class ReaderProcess implements AutoCloseable {
             "--boards=" + run + "-*",
             "--consumers=" + workload.count("consumers"),
             "--start-at=" + (loadStart.getEpochSecond() + 1 + workload.count("warmup")),
-            workload.settings().get("readers"));
+            workload.settings().getOrDefault("readers", ""));
     command.environment().put("TESSERA_TOKEN", token);
     process =
         command
