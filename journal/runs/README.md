@@ -28,6 +28,7 @@
 - [Accepted losses on real servers](losses-on-real-servers.md)
 - [Five bugs in multi-board edits that a code review found](multi-board-review.md)
 - [Nine servers, before and after one sync, lanes and the archive](nine-servers-measured-again.md)
+- [99 servers of one core, through every fault](ninety-nine-servers.md)
 - [Recovering on one core: a zone that returns, and a loss of power](one-core-recovery.md)
 - [The feed, the past, the listing and search under load](readers-under-load.md)
 - [An independent test of the past, diffs, labels, the feed, search and the policy](the-six-additions-as-a-user.md)
