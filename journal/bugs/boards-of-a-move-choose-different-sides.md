@@ -32,7 +32,7 @@ Three other ways were considered, and not built:
 
 ## Test
 
-`UneditedSurvivorTest.aMoveOfTheWorkingSideIsWholeIfOnlyOneOfItsBoardsWasEditedOnTheOther` and `TiedBoardsTest`. The [random runs with rival sides](../../docs/testing.md#rival-sides) now have moves: without the fix 7 of their first 1,101 seeds leave one half applied, and with it none does.
+`UneditedSurvivorTest.aMoveOfTheWorkingSideIsWholeIfOnlyOneOfItsBoardsWasEditedOnTheOther` and `TiedBoardsTest`. The [random runs with rival sides](../../testing/sim/README.md#rival-sides) now have moves: without the fix 7 of their first 1,101 seeds leave one half applied, and with it none does.
 
 ## Cost
 

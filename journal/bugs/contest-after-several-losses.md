@@ -39,7 +39,7 @@ Several survivors that have restarted, and cannot reach each other, deliver noth
 
 ## Test
 
-`RepeatedLossTest`, and `ContestTest.aSoleSurvivorThatHasRestartedGivesWayUnlessItWasEdited`. The [random runs](../../docs/testing.md#rival-sides) have a new range with such stories.
+`RepeatedLossTest`, and `ContestTest.aSoleSurvivorThatHasRestartedGivesWayUnlessItWasEdited`. The [random runs](../../testing/sim/README.md#rival-sides) have a new range with such stories.
 
 ## Cost
 

@@ -9,7 +9,7 @@ Who found it was not recorded: it was already a known limit at `c04ea8f6`.
 
 ## Cause
 
-Commands ran only on a whole copy of the directory, and the directory was [rebuilt](../../docs/fleet.md#when-the-directory-has-lost-edits) only from one. The other servers have excerpts.
+Commands ran only on a whole copy of the directory, and the directory was [rebuilt](../../docs/recovery.md#when-the-directory-has-lost-edits) only from one. The other servers have excerpts.
 
 ## Fix
 

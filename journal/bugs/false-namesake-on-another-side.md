@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A server that had restarted on one side of the directory came to follow the other, and exited with "another server has taken the name". One of the [random runs with rival sides](../../docs/testing.md#rival-sides) showed it.
+A server that had restarted on one side of the directory came to follow the other, and exited with "another server has taken the name". One of the [random runs with rival sides](../../testing/sim/README.md#rival-sides) showed it.
 
 Found by the random simulator, in its runs with rival sides.
 

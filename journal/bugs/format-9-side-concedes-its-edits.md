@@ -7,7 +7,7 @@ Servers no longer choose between sides. [The directory issues each era](../decis
 Under `77439475`, which writes disk format 9, two of a board's five servers were cut off, were forced to go on with `accept-loss`, and confirmed an edit. One of them died, and the other was forced again.
 All servers were upgraded while the sides were still apart, and were vouched for, the survivor last. The other three confirmed nothing, but were busy rejecting conflicting edits at the heal.
 
-The survivor conceded, although it [was chosen last and had been edited](../../docs/fleet.md#when-lost-servers-return). Its edit remained only in the copy that was set aside (P2).
+The survivor conceded, although it [was chosen last and had been edited](../../docs/recovery.md#when-lost-servers-return). Its edit remained only in the copy that was set aside (P2).
 
 That happened in two runs of two, on four boards of four and on two of four. Nothing was lost if the new program ran from the start, or if the three had no requests.
 

@@ -5,7 +5,7 @@ Servers no longer choose between sides. [The directory issues each era](../decis
 ## How it showed
 
 A board went on from one server by `accept-loss`, grew again and confirmed edits, while the servers that were only cut off replaced the survivor. When the partition healed, the earlier side prevailed, and the chosen side's edits were set aside.
-Two of 3,500 [random runs with rival sides](../../docs/testing.md#rival-sides) showed it.
+Two of 3,500 [random runs with rival sides](../../testing/sim/README.md#rival-sides) showed it.
 
 Found by the random simulator, in its runs with rival sides.
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 After the directory had left every server that a mirror listed for it, that mirror never advanced again. Its server was not ready, or was listed as down, and boards that needed it did not grow.
-The [random runs with rival sides](../../docs/testing.md#rival-sides) showed two ways to that, and neither needs a rival.
+The [random runs with rival sides](../../testing/sim/README.md#rival-sides) showed two ways to that, and neither needs a rival.
 
 Found by the random simulator, in its runs with rival sides.
 

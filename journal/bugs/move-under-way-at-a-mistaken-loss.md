@@ -32,7 +32,7 @@ A member also ends its contest as soon as another member has won. It used to ref
 
 ## Test
 
-`UnderWayAtTheCutTest`, `TiedBoardsTest.aSurvivorGoesOnIfTheDecidersSurvivorHasReleasedTheWorkingSidesHold`, `ContestTest.aSideWithoutAMajorityOfItsOwnDoesNotStopTheSurvivors` and `aMemberServesAgainOnceAnotherHasWon`. Half of the [random runs with idle survivors](../../docs/testing.md#rival-sides) cut a move.
+`UnderWayAtTheCutTest`, `TiedBoardsTest.aSurvivorGoesOnIfTheDecidersSurvivorHasReleasedTheWorkingSidesHold`, `ContestTest.aSideWithoutAMajorityOfItsOwnDoesNotStopTheSurvivors` and `aMemberServesAgainOnceAnotherHasWon`. Half of the [random runs with idle survivors](../../testing/sim/README.md#rival-sides) cut a move.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Servers no longer choose between sides. [The directory issues each era](../decis
 ## How it showed
 
 After two sides of a board had met, one server kept its old copy. The side that prevailed chose that server as a new member, and so never grew to its size. `status` showed a move that did not end.
-One in 100 [random runs with rival sides](../../docs/testing.md#rival-sides) showed it. Restarting that server ended it.
+One in 100 [random runs with rival sides](../../testing/sim/README.md#rival-sides) showed it. Restarting that server ended it.
 
 Found by the random simulator, in its runs with rival sides.
 

@@ -5,7 +5,7 @@ The fork that this fix left is closed by [a later decision](../decisions/replace
 ## How it showed
 
 On a board of D, E and F, first E and then F was frozen, and replaced by an empty server that caught up. D then went back to a disk from before both replacements, and was cut off together with the two first processes, which ignored their peers' notices.
-Those three installed a view of their own, beside that of the two successors. Only one disk was old, and each lost one had been flushed again, so this is within the [assumption about disks](../../docs/promises.md).
+Those three installed a view of their own, beside that of the two successors. Only one disk was old, and each lost one had been flushed again, so this is within the [assumption about disks](../../testing/torture/promises.md).
 
 Found by a second reader of the changed tests, in the simulator.
 

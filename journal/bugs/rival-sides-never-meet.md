@@ -27,5 +27,5 @@ After a loss of the directory, its sequencer keeps greeting the servers that are
 
 ## The attempt to break it
 
-[Random runs with rival sides](../../docs/testing.md#rival-sides) require that the sides have met 20 s after the network is whole. They found that two sides of a board [waited for the directory](sides-wait-for-the-directory.md),
+[Random runs with rival sides](../../testing/sim/README.md#rival-sides) require that the sides have met 20 s after the network is whole. They found that two sides of a board [waited for the directory](sides-wait-for-the-directory.md),
 and that [a mirror could stay behind for good](mirror-keeps-a-dead-source.md) after its side had given way. In none did two working sides of the directory fail to meet.

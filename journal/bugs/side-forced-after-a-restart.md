@@ -5,7 +5,7 @@ Servers no longer choose between sides. [The directory issues each era](../decis
 ## How it showed
 
 A board had three servers, each with the same three edits, and all were cut off from each other. One restarted, was forced to go on with `accept-loss`, and confirmed an edit. Another was forced later, and never edited.
-At the heal the edited side was set aside, although [it should go on](../../docs/fleet.md#when-lost-servers-return). Its edit remained only in the copy that was set aside (P2).
+At the heal the edited side was set aside, although [it should go on](../../docs/recovery.md#when-lost-servers-return). Its edit remained only in the copy that was set aside (P2).
 
 That happened in two runs of two, on exactly those boards of which the restarted server had delivered fewer than three edits. Without the restart nothing was lost.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Both sides of a board had been through `accept-loss`, and shared no server. On a whole network both confirmed edits until the directory worked again, and those of one side were then set aside. One of the [random runs with rival sides](../../docs/testing.md#rival-sides) showed it.
+Both sides of a board had been through `accept-loss`, and shared no server. On a whole network both confirmed edits until the directory worked again, and those of one side were then set aside. One of the [random runs with rival sides](../../testing/sim/README.md#rival-sides) showed it.
 
 Found by the random simulator, in its runs with rival sides.
 

@@ -16,4 +16,4 @@ Both commands judged only by the answers to a survey. `accept-loss` stops asking
 `accept-loss` refuses if the asked server finds a possible holder alive that has not answered. Each server's answer to a survey now names the lanes that it suspects or that have no disk space,
 and `ok-to-stop` counts no member that is named by one which stays. The new cases in `QuorumLossSurveyTest` and `MaintenanceTest` failed before the fix.
 
-A server that stays silent throughout still looks dead, which is why [servers that are declared lost must be off](../../docs/known-issues.md#servers-that-are-declared-lost-are-off).
+A server that stays silent throughout still looks dead, which is why [servers that are declared lost must be off](../../docs/promises.md#operators).

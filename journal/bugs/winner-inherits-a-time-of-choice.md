@@ -6,7 +6,7 @@ Servers no longer choose between sides. [The directory issues each era](../decis
 
 A board had five servers. The fifth was cut off, and missed one edit. The fourth, which had that edit, was cut off too, was forced to go on with `accept-loss`, and confirmed an edit. The fifth was forced later, and never edited. The other three got no further edit.
 
-The fifth returned first, and rightly gave way to the three. When the fourth returned 12 s later, its copy was set aside. So a side that no operator had chosen, and that had no edit which the fourth lacked, overruled [a chosen side](../../docs/fleet.md#when-lost-servers-return). The confirmed edit remained only in the copy that was set aside (P2).
+The fifth returned first, and rightly gave way to the three. When the fourth returned 12 s later, its copy was set aside. So a side that no operator had chosen, and that had no edit which the fourth lacked, overruled [a chosen side](../../docs/recovery.md#when-lost-servers-return). The confirmed edit remained only in the copy that was set aside (P2).
 
 That happened in two runs of two, on all three boards of each. Nothing was lost if the fifth was not forced, if it had missed no edit, or if both returned together.
 

@@ -19,7 +19,7 @@ There were five causes. None lay in the comparison of tied boards, which only pa
 1. **An empty learner insisted.** On the real servers, the survivor had invited a server that did not have the board yet. That replica went by the forced roster, and took its lack of a jump of `seq` for proof of an edit.
 2. **The working side passed its token to the survivor.** In seed 10000001478 the survivor was still in the working side's view, and its last status from before the cut made it look fit. Its later statuses were ignored, but its server was alive, so nobody replaced it as sequencer. The side that had won could not overtake, and gave up after 10 s.
 3. **A side took a sole survivor for one that it had replaced.** That rule spared only the servers of the side's latest loss. In seed 41039794 the survivor had been left out by an earlier one.
-4. **A working side did not contest if its only new share was waiting for its turn,** behind a move that was in doubt. Its `seq` had not moved, although the other board had applied its share, and then had to follow. New [random runs](../../docs/testing.md#rival-sides) found that.
+4. **A working side did not contest if its only new share was waiting for its turn,** behind a move that was in doubt. Its `seq` had not moved, although the other board had applied its share, and then had to follow. New [random runs](../../testing/sim/README.md#rival-sides) found that.
 5. **A survivor that had conceded could still add a server.** The newcomer had conceded nothing, and could confirm an edit before the working side had overtaken. That was found by reading.
 
 The members of a working side also answered each other's questions with questions, some 3,000 datagrams a second for as long as a contest lasted.

@@ -80,7 +80,7 @@ The old test that an overloaded subject may still read is not restored, because 
 
 ## The second version
 
-The limits that followed latency, the rule for a late server, the short wait after one refusal, and the pauses in reading a WebSocket are gone. [tuning.md](../../docs/tuning.md#admission-control) has the rules that remain.
+The limits that followed latency, the rule for a late server, the short wait after one refusal, and the pauses in reading a WebSocket are gone. [tuning.md](../../ARCHITECTURE.md#threads-and-load) has the rules that remain.
 Rows 1 to 7 of the table above meet their old limits again, and row 10 does for the excess that `OverloadGate` refuses on the gateway's threads. Rows 8 and 9 do not.
 In `simulate starved`, the scenes `surge` and `power` confirm as much as before and clear their backlogs as soon, though `power` had 14 suspicions and 38 late views where it had none and 2.
 

@@ -1,6 +1,6 @@
 # Which known issues are assumptions, and why
 
-**Decision:** a case becomes [a stated assumption](../../docs/known-issues.md#assumptions) only if no rule can prevent it, and a passing test shows how far its harm goes. Every other case stays a known issue, with its expected failure.
+**Decision:** a case becomes [a stated assumption](../../docs/promises.md#assumptions) only if no rule can prevent it, and a passing test shows how far its harm goes. Every other case stays a known issue, with its expected failure.
 
 **Revised:** an independent review found that six of the arguments below prove less than was claimed, since the harm can be avoided or reported. The sole member's old disk, the unpinned server, the era that is given twice, the directory's recovery, wrong clocks and pipelined requests are known issues again, and so is the unedited survivor.
 
@@ -55,7 +55,7 @@ That comparison has since been [replaced by numbers that do not collide](sole-se
 
 ## Promises that were reworded
 
-Eight of [the promises](../../docs/promises.md) now say less than they did. Their former words were these.
+Eight of [the promises](../../testing/torture/promises.md) now say less than they did. Their former words were these.
 
 | | Former words | Why they changed |
 | --- | --- | --- |

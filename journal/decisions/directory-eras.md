@@ -65,7 +65,7 @@ started by hand with this code, and their replicas agreed.
 A survivor whose own mirror was lost could at first take no command. It now [recovers the mirror from its replica](mirror-from-own-replica.md).
 
 A returning server may serve an old board under a name that another board has taken, until it hears from the directory. To that server, the loss looks
-exactly like a directory that is down, and known boards must work then. We therefore left this, and [the promises](../../docs/promises.md) exclude it.
+exactly like a directory that is down, and known boards must work then. We therefore left this, and [the promises](../../testing/torture/promises.md) exclude it.
 
 A founding that was under way at the loss may leave an empty replica without a name, which is never erased.
 

@@ -102,3 +102,46 @@ Disk format 11 and wire 8 came with [the eras that the directory issues](issued-
 - A board's message has the time that a majority has reached, and may carry [steps of moves](../experiments/cheaper-moves.md).
 - A board's message [names its format](version-gate.md), and has no optional ending. A hard state and a set-aside copy name theirs after the fields of format 10.
 - The directory records the active format, each server's build and a pause of replacement, with the changes `Finalize`, `RecordFormat` and `PauseReplacement`.
+
+## Formats 11 to 13
+
+Since format 11, a segment of the log ends with 8 KiB of marks, of which `log.marks` is a copy. Older segments keep their marks in that file alone.
+
+Format 12 adds these, and [some fixes wait for it](../../docs/known-issues.md#until-an-upgrade-is-finalized):
+
+| where | what |
+| --- | --- |
+| The directory | Each server's heap, a change that moves a board off a full one, the era in which a deleted board was sealed, each server's kept and frozen copies (reported in parts, and marked when deleted), and the retention of a board that is being founded. |
+| A board | A request for a move's outcome, a deleted board's handover of outcomes, a vote that a move is settled, the edits that a loss has renumbered, an entry that sets its time back, the requests, the entry and the snapshot's field by which it redoes lost edits, an entry that makes `seq` jump, retries that name their earlier tries, the time of its last loss, a prefix for an app's reserved reasons, split fingerprints for edits with relative versions, and a full berth plan's count of what its holds will free. |
+| An app | The version that [finds its jar's resources](../../docs/apps.md#versions). |
+| The commands | The claims that `ok-to-stop` makes, and a restore's upload of a history. |
+| A kept copy | Its transfer to other servers, and its name in its description. |
+| A backup | Kept copies, histories, and the list of boards that it lacks. |
+| A group | The view number at which a disk was vouched for, claims of deposited proofs, the exact place of a proof, the boot mark that a process found, questions about missing lanes, and whether a founder is new. |
+| The log | Lists of a ledger's frames, and frames that a full disk has moved one by one. |
+| A feed of events between servers | Its subscriber's pace, and its source's word that it is behind or delayed. |
+| The archive | Each stream's lost, expired and replaced ranges, the files that replaced them and its marks of age, a peer's word that edits have expired, and each lane's running time and newest file number. |
+
+Format 13 adds these:
+
+| where | what |
+| --- | --- |
+| The directory | A drain or a removal that is ordered again after a loss, and is not judged again. |
+| A link | Datagrams of up to 8,848 bytes, and the padding that probes for them. |
+| The directory | The regulars of a board that has stand-ins, a review's list of absent servers, and whether a server that is down had stopped cleanly. |
+| A copy of the history | A request for a page as one compressed block, and its answer. |
+| A berth plan | The names that pass to another berth or crane, in its state and hash. |
+| The log | A mark's list of its batch's ledgers. The front log in `front/`, and the write of it that a batch names. |
+| A heartbeat | How busy its sender is, how late its disk, and whom it does not reach. |
+| A kept copy | Duplicates of a frozen replica, whose name it keeps when it is set aside. In the directory, a note on each row, and reports that replace a range of rows. |
+| A user's app | A replay log with every call, in snapshots and backups. A board switches to it at its next edit or hold. |
+| A backup | Each board's era, time and tally of moves, the servers' addresses, and the boards that were written off. Earlier releases ignore them. |
+| An edit's time | An entry that gives its edits no time, the time from which a board was set back, and a negative view that marks an edit's time as uncertain. |
+| `accept-loss` | `--only-if-sure`, which an earlier release would ignore. |
+| A restored board | The time of its restore, in the entry that opens it and in snapshots. |
+| A board's marks | Its labels and deletion mark, in an entry, snapshots, backups and answers to reads. The directory's note of a deletion, and each lane's record of its age. Surveys of the boards' heads, and the requests of the feed and of search. |
+| A board's past | Bases in its history and in backups, their schedule in snapshots, the questions about the past with their answers, and an edit's `ifSeq`. |
+| A board's era | Its id, in snapshots, a restore's image and answers to reads. The cluster's id in a board's first entry, and a client's era in a forwarded edit, a request for a vote and a check of its own. |
+| A restored board | The tally of moves in its image, and its snapshot's mark that this was whole. |
+| A restored directory | The cluster of its backup, that cluster's addresses, and whether it replaces it. Its servers say the first and the last when they meet another directory. |
+| A board's outcomes | The name of the earlier try that has confirmed a retry, a flag on an edit without `at`, a forwarded edit's `sentIn`, and the setting that requires `at`, which snapshots and backups hold as a tombstone. |

@@ -19,6 +19,6 @@ These actions must work when a server has no peer, or when disks are full, so th
 
 A program that sends a rescue over HTTP has no second disk that Tessera could write. Nor has a backup beside full disks, whose record needs one disk only once the peers' reserves are used up or out of reach.
 
-That is [an assumption](../../docs/known-issues.md#the-sender-of-a-rescue-keeps-a-record). A peer that is slow looks like one that is gone, so a longer wait than the second would only move the limit.
+That is [an assumption](../../docs/promises.md#operators). A peer that is slow looks like one that is gone, so a longer wait than the second would only move the limit.
 
 The `backup` command keeps no record besides its file. Backups run unattended and often, so those records would pile up. And a narrow token that sent a new id with each request would get a record for each, where a minute's requests now share one.

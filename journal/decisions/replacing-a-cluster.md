@@ -25,4 +25,4 @@ A restored cluster at new addresses makes up to four calls a second for good. A 
 
 ## What is left
 
-Both sides confirm edits during a partition, and until the next call gets through. The old majority sees an ordinary partition, in which it must go on, so this is [an assumption](../../docs/known-issues.md#servers-that-are-declared-lost-are-off). `HealedPartitionTest` and `SuccessionTest` bound it at ten seconds for a small fleet, and find both sides' edits readable. A lone survivor of a thousand servers may wait four minutes for its call.
+Both sides confirm edits during a partition, and until the next call gets through. The old majority sees an ordinary partition, in which it must go on, so this is [an assumption](../../docs/promises.md#operators). `HealedPartitionTest` and `SuccessionTest` bound it at ten seconds for a small fleet, and find both sides' edits readable. A lone survivor of a thousand servers may wait four minutes for its call.

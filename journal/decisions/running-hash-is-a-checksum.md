@@ -8,7 +8,7 @@ So the hash stays, and the question is what trusts it. A difference of two hashe
 
 ## Where two hashes are compared
 
-[Kept copies](../../docs/fleet.md#kept-copies) and [backups](deleting-backups.md) compare states of different histories, and have rules of their own. These are the other places.
+[Kept copies](../../docs/recovery.md#kept-copies) and [backups](deleting-backups.md) compare states of different histories, and have rules of their own. These are the other places.
 
 | place | what it does if the hashes are equal | why a forgery gains nothing |
 | --- | --- | --- |

@@ -78,7 +78,7 @@ has synced every confirmed edit. But such a founder counts as a lost disk for pr
 Two scenarios in `QuorumLossRecoveryTest` now arrange this on purpose, and show that the confirmed edit is kept both when the other server returns and when its loss is accepted.
 
 A full disk can still lose its newest segment file unnoticed. What remains is a state that the disk once had, so this is the one old disk that each group tolerates, and we left it.
-If a checkpoint had moved to that file and its old segment was deleted, recovery does report damage. `LogRecoveryTest` has a test for each case, and [the promises](../../docs/promises.md) now state both assumptions.
+If a checkpoint had moved to that file and its old segment was deleted, recovery does report damage. `LogRecoveryTest` has a test for each case, and [the promises](../../testing/torture/promises.md) now state both assumptions.
 
 ## Three later failures
 

@@ -5,7 +5,7 @@
 ## The problem
 
 The fleet simulator passed at 800 servers, and then real one-core machines collapsed in five ways. In each, a server that was late was sent more.
-The simulator could not show that, because its turns took no time. [The guide](../../docs/testing.md#one-core-machines) describes the model that replaced this assumption.
+The simulator could not show that, because its turns took no time. [The guide](../../testing/sim/README.md#one-core-machines) describes the model that replaced this assumption.
 
 ## The clients
 

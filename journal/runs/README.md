@@ -10,6 +10,7 @@
 - [The checks of the promises up to `b7cd8d86`](earlier-checks.md)
 - [Measurements of earlier versions](earlier-measurements.md)
 - [Measuring each kind of fault on real processes under load](failures-of-scale.md)
+- [Figures of the manual for commits before the front log](figures-before-the-front-log.md)
 - [How a server's costs grow with the fleet, up to 3,200 servers](fleet-at-scale.md)
 - [What the changes for the fleet bought on real machines](fleet-on-real-machines.md)
 - [Measuring many phases of one run on a fleet](fleet-runs.md)

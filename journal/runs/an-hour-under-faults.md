@@ -63,7 +63,7 @@ The generator found no wrong answer. After the last restart each of its 20,000 b
 87,826 replicas had the same hashes, and `verify` agreed. Clients gave up on 949 edits during the hour and 45,351 around the last
 restart, mostly as `overloaded`. The outcome of each was known, and none had been applied.
 
-The recorder's 18 boards kept 27 of [the checks](../../docs/promises.md), among them all six promises but the one that needs a disk swapped behind a partition
+The recorder's 18 boards kept 27 of [the checks](../../testing/torture/promises.md), among them all six promises but the one that needs a disk swapped behind a partition
 (CATCH_UP). That and eleven others were not exercised: MAJORITY_WORKS, and those that need an operator's commands or a dead directory.
 
 **REFUSALS_END was broken**, 306 times. A server has 8 s from when it listens again. It listens within 3 s of its start,

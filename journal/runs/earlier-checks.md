@@ -1,16 +1,16 @@
 # The checks of the promises up to `b7cd8d86`
 
-This was the latest check before recovery was redesigned. After it, 77 of [the 130 promises](../../docs/promises.md) were kept, 47 were known to be broken, and 6 were kept in part. None of these runs was made on later code.
+This was the latest check before recovery was redesigned. After it, 77 of [the 130 promises](../../testing/torture/promises.md) were kept, 47 were known to be broken, and 6 were kept in part. None of these runs was made on later code.
 
 The check was made by someone who wrote none of the servers' code. In all runs but C and U every server was a process of its own, and what clients sent and got was judged.
 The list of promises named these runs by their letters.
 
 | | run | commit | result |
 | --- | --- | --- | --- |
-| T | [`./tessera torture --seconds 420`](../../docs/torture.md), seed 1799232700917, with its times judged on a quiet machine | `e4c0c97c` | It kept 44 checks, and **failed ANSWER_TIME** 47 times in 1,700,088. The printed cases are requests with short timeouts during surges, which were answered up to 0.5 s late. [Two causes](../bugs/late-answers-in-a-surge.md) have since been removed. It did not reach the harsh episodes, nor most experiments. |
+| T | [`./tessera torture --seconds 420`](../../testing/torture/README.md), seed 1799232700917, with its times judged on a quiet machine | `e4c0c97c` | It kept 44 checks, and **failed ANSWER_TIME** 47 times in 1,700,088. The printed cases are requests with short timeouts during surges, which were answered up to 0.5 s late. [Two causes](../bugs/late-answers-in-a-surge.md) have since been removed. It did not reach the harsh episodes, nor most experiments. |
 | B | The torture for 490 s with `--brief-watches --moves 0.03`, seed 1799214292147 | `cb03dcc0` | It failed on time only, on saturated cores: REFUSALS_END 319 times, and CALM_DRAIN 37 times. |
 | E | The torture's experiments CUT_OFF, BOARD_LOSS, DIRECTORY_LOSS and CLOCK_JUMPS, seed 1799214460492 | `cb03dcc0` | It failed on time only, on saturated cores: REFUSALS_END 4 times. |
-| H | The torture with [the harsh episodes](../../docs/torture.md#harsh-episodes), which use both client libraries too, seed 1799231191420 | `cf2bb26a` | It passed. |
+| H | The torture with [the harsh episodes](../../testing/torture/README.md#harsh-episodes), which use both client libraries too, seed 1799231191420 | `cf2bb26a` | It passed. |
 | R | One of the outside checkers, which share no code with the project and are not part of it. It runs nine servers under random load and faults, with rosters of 3 to 9, four disks wiped at once, and a file system that loses power. | `f0ccc85c` | Every check was kept. |
 | S | Another, which stages doubt, limits, rights, slow watchers and 1,000 boards on seven servers | `f0ccc85c` | Every check was kept. Its stages with 1,000 boards and with slow receivers last ran at `f7d1bc8f`. |
 | X | A third, with replaced servers that return, wipes amid drains, lossy links, full disks, small heaps, wrong clocks, hostile clients, deletions and backups | `f0ccc85c` | No edit was lost and no answer was wrong, in 43,860 confirmed edits. A second run has failed and held syncs, read errors and a rotation of the secret. Missed times are only reported. At `77439475` it found [a flipped bit in cached JSON](../bugs/flipped-bit-in-cached-json.md) and [a flood of history](../bugs/history-readers-crowd-out-edits.md), which are fixed. |
@@ -98,7 +98,7 @@ How often the 100,000 seeds reached the rare paths, at `6e051e1`:
 | Two runs of a third outside checker, with several lanes, which also compares each replica's history | `f5a768d2` | Every check was kept. |
 | Data folders written by `6a7a74d`, `c04ea8f6` and `b7cd8d86` | `e734c1b6` | Each opened with all its edits. |
 
-Two later runs of seeds were stopped before their end. One from 90000001, at `7e172718`, found [removed seeds that could not join](../bugs/replaced-seeds-wait-for-each-other.md). [promises.md](../../docs/promises.md#the-latest-check) has the other.
+Two later runs of seeds were stopped before their end. One from 90000001, at `7e172718`, found [removed seeds that could not join](../bugs/replaced-seeds-wait-for-each-other.md). [promises.md](../../testing/torture/promises.md#the-latest-check) has the other.
 
 ## The last check before `4ee577bd`
 

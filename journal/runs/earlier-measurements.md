@@ -1,7 +1,7 @@
 # Measurements of earlier versions
 
 These figures were once the manual's. They are kept because other entries rest on them, and each names its commit.
-[performance.md](../../docs/performance.md) and [peers.md](../../docs/peers.md) have the current ones.
+[performance.md](../../docs/performance.md) and [peers.md](figures-before-the-front-log.md#beside-its-peers) have the current ones.
 
 ## The release `b7cd8d86`
 
@@ -68,7 +68,7 @@ Each cell has the p50, p99 and p99.9 of single-board edits in ms, and then the s
 | 400,000 | | | 4.2 / 8.7 / 13; 36 µs |
 
 The figures are medians of three runs, and each rate lasted 5 s. The three systems ran on different machines of the same kind.
-The limit took 0.74 ms at the median for one edit at a time (`bench/limit/run lone`). [The CSV file](../images/earlier-p99.csv) has every run, and [bench.md](../../docs/bench.md#latency-against-load) explains it.
+The limit took 0.74 ms at the median for one edit at a time (`bench/limit/run lone`). [The CSV file](../images/earlier-p99.csv) has every run, and [bench.md](../../bench/README.md#latency-against-load) explains it.
 
 ```sh
 bench/curve --seconds 5 --launcher BASELINE/tessera
@@ -185,7 +185,7 @@ About the earlier runs of 99:
 
 ## 800 and 3,200 simulated one-core machines
 
-These are runs of [`./tessera simulate starved`](../../docs/testing.md#one-core-machines), each on seed 1 alone. All times are simulated, and the model's latencies are not predictions.
+These are runs of [`./tessera simulate starved`](../../testing/sim/README.md#one-core-machines), each on seed 1 alone. All times are simulated, and the model's latencies are not predictions.
 "In" is the datagrams that reach the average seed in a second, in the worst interval of output. The seeds are the directory's members, and also hold boards.
 
 | scene | must hold | 800 servers | 3,200 servers |
@@ -385,7 +385,7 @@ gave a wrong answer. Later versions are measured against it with the same comman
 Nine servers and the generator shared one otherwise idle 32-core virtual machine (AMD EPYC, Java 25),
 with syncs and encryption on, 20,000 boards and 6,000 connections. The floor for one durable,
 majority-confirmed edit was 0.3 to 0.5 ms, and 1.8 to 2.7 ms at p99. Each cell gives all three runs, in
-the order made. [bench.md](../../docs/bench.md) says what the figures mean.
+the order made. [bench.md](../../bench/README.md) says what the figures mean.
 
 | `./tessera bench …` | `--scale 0.1 --set seconds=60` | `--scale 0.2 --set seconds=60` | `--set seconds=20 --set drain=10` |
 | --- | --- | --- | --- |
@@ -434,7 +434,7 @@ sequences about 2,200 boards is killed at 1,500 edits/s, soon after the cluster'
 With 6,000 connections and full boards (`--scale 0.01 --set idle=10 --set warmup=10 --set seconds=25
 --kill 5`) the longest were 2,572, 2,621 and 754 ms, and 1,769, 1,516 and 492 ms while the server returned;
 the generator was up to 0.7 s late in those. With 24 boards, over 517 faults of a long
-[torture](../../docs/torture.md), a majority took edits again after 0.79 s at p99, and twice after 1.5 s.
+[torture](../../testing/torture/README.md), a majority took edits again after 0.79 s at p99, and twice after 1.5 s.
 
 Noticing the silence takes 375 ms. We have not yet found where the rest goes.
 

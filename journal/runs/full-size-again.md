@@ -133,5 +133,5 @@ After the loss of power, a few slow machines received more datagrams than they c
 
 [Much older code](earlier-measurements.md#on-separate-one-core-machines) carried 150,000 edits a second there, but did not recover from a surge or a loss of power while the load lasted.
 
-In [the simulator](../../docs/testing.md#one-core-machines), an earlier version with 3,200 one-core servers was ready in 35 s, and carried 486,000 edits a second for two seconds with no view change.
+In [the simulator](../../testing/sim/README.md#one-core-machines), an earlier version with 3,200 one-core servers was ready in 35 s, and carried 486,000 edits a second for two seconds with no view change.
 Its latencies are not predictions. [The journal](earlier-measurements.md#800-and-3200-simulated-one-core-machines) has the commands.

@@ -125,7 +125,7 @@ It covers the commits after `f8ff506c`, up to `e0f349ce`, that change the group 
 | --- | --- |
 | `f43b2a12`, deferred delivery | **A diverged follower served the request that revealed its divergence.** The request applied the deferred edits and found the mismatch, but the status changed only in the next step. An `atLeast` read returned the wrong state, and a listing said `member`. Two scenarios in `DeferredDeliveryTest` reproduce it, and `c25ac22d` fixes it. |
 | The same | **A follower went on deferring while a checkpoint was due,** and so missed the hashes that would have confirmed its state. `vouchingForCheckpointsCostsAnIdleBoardNothing` counted too many comparisons on 5 of 179 seeds. Since `52391872` such a follower applies at once, and the unchanged test fails on none of those seeds. |
-| The same | No read, watch, history, resend, backup, multi-board step, survey or mirror was found to see an older state than it may. A corrupt sequencer is found up to 2 s later, as [the promises](../../docs/promises.md) say. A failover must first apply the batches of the affected boards, and that cost was not measured on real servers under load. |
+| The same | No read, watch, history, resend, backup, multi-board step, survey or mirror was found to see an older state than it may. A corrupt sequencer is found up to 2 s later, as [the promises](../../testing/torture/promises.md) say. A failover must first apply the batches of the affected boards, and that cost was not measured on real servers under load. |
 | `9a6b0c1e` and `22db02f9`, fewer visits | No early acknowledgement, lost step, stale flag or retained entry was found. This rests on reading, and on the random seeds. |
 | `e3c5673c`, fewer acknowledgements | The review found no defect, and so missed the [slower failover](../experiments/fewer-visits.md) for which `31f4eac2` removed it. |
 

@@ -16,7 +16,7 @@ Each row below is one run on the same rig. One lane is quicker than two up to 75
 
 ## The ladder
 
-Nine pinned servers with two lanes each have 26 cores of a 32-core virtual machine (AMD EPYC, Java 25). The generator has the other six, and 95% of its planners are [lean](../../docs/bench.md#workloads).
+Nine pinned servers with two lanes each have 26 cores of a 32-core virtual machine (AMD EPYC, Java 25). The generator has the other six, and 95% of its planners are [lean](../../bench/README.md#workloads).
 [The limit program](../../bench/limit/README.md) does only the unavoidable work. Commit `e0cb4d6d` ran three times and the limit twice, on a quiet host.
 
 ```sh

@@ -1,4 +1,4 @@
-/** The fleet reports of docs/api.md, and the choice of the server to ask for them. */
+/** The fleet reports of docs/admin-api.md, and the choice of the server to ask for them. */
 
 import { HttpError, jsonOf } from "../shell/http.ts";
 

@@ -39,7 +39,7 @@ import tessera.client.TesseraException;
 @Command(
     name = "tessera bench",
     description = "Offers a workload at its own pace, times every edit, and checks the answers.",
-    footer = "docs/bench.md has examples, and says what each figure means.",
+    footer = "bench/README.md has examples, and says what each figure means.",
     subcommands = ReadCommand.class,
     sortOptions = false,
     usageHelpWidth = 100)

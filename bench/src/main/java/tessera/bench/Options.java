@@ -27,7 +27,7 @@ final class Options {
   @Option(
       names = "--workload",
       paramLabel = "FILE",
-      description = "A file, or one that docs/bench.md names; peak by default.")
+      description = "A file, or one that bench/README.md names; peak by default.")
   String workload = "peak";
 
   @Option(
@@ -68,7 +68,7 @@ final class Options {
 
   // This shows where one server's time goes. It is off because the recording disturbs that server's
   // figures. Turn it on to find a hot spot. Its gain and cost were not measured. No journal entry
-  // covers it; see docs/bench.md.
+  // covers it; see bench/README.md.
   @Option(
       names = "--profile",
       paramLabel = "NAME",
@@ -166,7 +166,7 @@ final class Options {
   // With --part, --run and --start-at, this offers more load than one machine can. It is off
   // because it needs several machines whose clocks agree. Turn it on for a fleet, with about one
   // part for 16 servers. The gain was not measured. See journal/runs/fleet-runs.md and
-  // docs/bench.md.
+  // bench/README.md.
   @Option(
       names = "--parts",
       paramLabel = "N",

@@ -47,7 +47,7 @@ final class RatisPeer implements Peer {
     }
     // This sets the election timeout. It is unset so that Ratis runs with its own. The comparison
     // sets 1,000 with 200 groups, so do that to repeat it. Its gain is not recorded. No journal
-    // entry covers it; see docs/peers.md.
+    // entry covers it; see README.md.
     Integer election = Integer.getInteger("election.ms");
     if (election != null) {
       RaftServerConfigKeys.Rpc.setTimeoutMin(p, millis(election));

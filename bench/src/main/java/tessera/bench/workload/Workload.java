@@ -167,7 +167,7 @@ public final class Workload {
     InputStream builtIn = Workload.class.getResourceAsStream(source + ".properties");
     require(
         builtIn != null || Files.isRegularFile(file),
-        "the workload '" + source + "' is no file, and none of those in docs/bench.md");
+        "the workload '" + source + "' is no file, and none of those in bench/README.md");
     var properties = new Properties();
     try (InputStream in = builtIn != null ? builtIn : Files.newInputStream(file)) {
       properties.load(in);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 final class WorkloadTest {
   @Test
   void everyNamedWorkloadCanBeDrawnAndIsInTheManual() throws IOException {
-    String manual = Files.readString(Path.of("../docs/bench.md"));
+    String manual = Files.readString(Path.of("README.md"));
     try (Stream<Path> files = Files.list(Path.of("src/main/resources/tessera/bench/workload"))) {
       for (Path file : files.toList()) {
         String name = file.getFileName().toString().replace(".properties", "");

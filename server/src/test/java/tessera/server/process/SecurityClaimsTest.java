@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A claim in SECURITY.md must not outlive the test that attacks it. */
+/** A claim in testing/security.md must not outlive the test that attacks it. */
 final class SecurityClaimsTest {
   private static final Path ROOT = Path.of("..");
 
@@ -20,7 +20,7 @@ final class SecurityClaimsTest {
   void everyTestThatIsNamedExists() throws IOException {
     List<MatchResult> named =
         Pattern.compile("`(\\w+Test)\\.(\\w+)`")
-            .matcher(Files.readString(ROOT.resolve("SECURITY.md")))
+            .matcher(Files.readString(ROOT.resolve("testing/security.md")))
             .results()
             .toList();
     List<Path> sources = new ArrayList<>();

@@ -39,7 +39,7 @@ final class LoadCommand implements Callable<Integer> {
 
   // This keeps the record of a large fleet small. It is off because the run then sees no other
   // server, no affinity and no later change of placement. Turn it on above about 100 servers. The
-  // gain was not measured. See journal/runs/independent-reviews.md and docs/torture.md.
+  // gain was not measured. See journal/runs/independent-reviews.md and testing/torture/README.md.
   @Option(
       names = "--sample",
       description = "The URLs are only some of the servers. Pins every board to those.")

@@ -48,7 +48,7 @@ public final class Torture implements Callable<Integer> {
 
   // This reaches one episode without waiting for the others. It is off because the rest go
   // untested. Turn it on to reproduce a failure. The time that it saves was not measured. No
-  // journal entry covers it; see docs/torture.md.
+  // journal entry covers it; see testing/torture/README.md.
   @Option(
       names = "--only",
       paramLabel = "EPISODE",
@@ -57,8 +57,9 @@ public final class Torture implements Callable<Integer> {
 
   // This adds the faults behind known bugs, and both client libraries. It is off because it takes
   // about eight minutes, and needs root, Node and npm. Turn it on before a release, and after a
-  // change to recovery, memory or a client. No journal entry covers it; docs/torture.md describes
-  // it, and docs/promises.md has its results. The gain was not measured.
+  // change to recovery, memory or a client. No journal entry covers it; testing/torture/README.md
+  // describes
+  // it, and testing/torture/promises.md has its results. The gain was not measured.
   @Option(
       names = "--harsh",
       description = "Begin with returning servers, full disks, small heaps and narrow links.")
@@ -72,7 +73,7 @@ public final class Torture implements Callable<Integer> {
 
   // This lets the torture run without root. It is off because MINORITY, CATCH_UP and CUT_OFF would
   // go untested while the run passes. Turn it on only where nftables cannot be used. The gain was
-  // not measured. No journal entry covers it; see docs/torture.md.
+  // not measured. No journal entry covers it; see testing/torture/README.md.
   @Option(
       names = "--network-optional",
       description = "Without nftables or the right to use it, go on with the other faults.")

@@ -18,8 +18,8 @@ import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
 
 /**
- * Follows {@code docs/fleet.md} until a fleet works again, and knows only what the status says. It
- * tries the mildest command first: adopting, then vouching, and only then accepting a loss.
+ * Follows {@code docs/recovery.md} until a fleet works again, and knows only what the status says.
+ * It tries the mildest command first: adopting, then vouching, and only then accepting a loss.
  */
 final class RecoveringOperator {
   private static final String PROMISE = "the documented commands make one working fleet";

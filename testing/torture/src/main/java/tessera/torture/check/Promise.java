@@ -1,6 +1,9 @@
 package tessera.torture.check;
 
-/** The checked promises, under the names that {@code docs/promises.md} and the report use. */
+/**
+ * The checked promises, under the names that {@code testing/torture/promises.md} and the report
+ * use.
+ */
 enum Promise {
   DURABLE("a confirmed edit is never lost"),
   ONE_ORDER("everyone sees the same edit and hash at each seq"),

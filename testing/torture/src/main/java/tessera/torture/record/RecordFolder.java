@@ -25,7 +25,7 @@ public record RecordFolder(Path path) {
     return path.resolve("boards").resolve(board + BOARD_SUFFIX);
   }
 
-  /** Faults that somebody else made; see {@code docs/torture.md} for the format. */
+  /** Faults that somebody else made; see {@code testing/torture/README.md} for the format. */
   public Path faultsFile() {
     return path.resolve("faults.jsonl");
   }
