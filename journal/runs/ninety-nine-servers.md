@@ -2,3 +2,28 @@
 
 **The question, written before the run.** Do stand-ins, the front log and the handling of slow servers work on real kernels? 99 one-core servers in three zones carry 70% of their share of Harborline's load, while one loses power, one has a narrow link, one is throttled to a third of its core, a zone is cut off, another server loses power a minute later, and then all do.
 One machine has neither 99 cores nor 99 disks that can lose power. The answer also decides whether a run of 800 servers is worth its machines yet.
+
+## The first run
+
+**Every edit was confirmed, no answer was wrong, and no board needed an operator. Two of five limits on time were missed, and one throttled server caused the worse miss.**
+
+This is one run of `946b5ec5` with [`bench/fleet`](../../bench/fleet.md): 12,975 edits a second on 1,732 boards, from five four-core machines, at an MTU of 1,500. Traffic crossed software tunnels that use the servers' cores.
+Two round trips and a sync took 3 to 11 ms, depending on the load machine. The hypervisor withheld 3% of the median server's time, and 46% of the worst one's. A recorder ran through all faults, and its 41,894 confirmed edits broke no promise of safety.
+
+| phase | limit | longest wait | p50; p99 of quiet boards, ms |
+| --- | ---: | ---: | ---: |
+| calm | a p99 of 75 ms | 0.8 s | 10; 63 |
+| one server loses power, silently | 1 s | 0.9 s | 9.5; 65 |
+| it returns | | 1.3 s | 11; 121 |
+| one server's link is cut to 1 Mbit/s | 3 s | **4.3 s** | 9.5; 78 |
+| two busy loops share one server's core, from here until the zone is back | | 1.6 s | 11; 362 |
+| a zone is cut off | 5 s | under 1.5 s | |
+| its stand-ins are placed, 18 s later | 5 s | **12.6 s** | 19; 373 |
+| another server loses power, 65 s after the cut | no operator | 0.9 s | 14; 69 |
+| the zone returns | 5 s | 3.0 s | 13; 163 |
+| all servers lose power | 60 s | the backlog was gone after 53 s | |
+
+**The stand-ins cost more than the failure did.** The throttled server was never suspected, and had not declared itself slow, so it was given 22 stand-ins and a seat in the directory.
+Without the zone, all of its boards needed it. Each change of a roster stops a working board until its members have taken their steps, and that server installed only 15 views in the five seconds in which it caught up on its new boards. 55 of its 89 boards stood still for 8 s, and moves spread doubt through its cell.
+
+The front log did not shorten a typical edit here. It waited 1.5 ms for its own disk and 3.9 ms for another member, against 1.6 and 3.3 on [800 servers without it](where-the-time-goes.md). The lane still waited for its core half as long again as it ran.
