@@ -6,12 +6,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import tessera.log.FrontLog;
 import tessera.log.LogSettings;
 import tessera.runtime.Disk;
@@ -22,8 +19,8 @@ import tessera.runtime.Front;
  *
  * <p>The files are the two segments of a {@link FileDisk}, and so have every guard that a log's
  * files have. That disk's writer goes from one write to the next without waking another thread. The
- * lock is never held during IO, so a stalled disk stalls no heartbeat. Logs with cores of their own
- * begin the writes themselves ({@link PolledWriter}).
+ * lock is never held during IO, so a stalled disk stalls no heartbeat. No log's own thread may
+ * begin a write, since even an asynchronous one blocks on a frozen file system.
  */
 public final class FrontFolder implements AutoCloseable {
   private static final String NAME = "front";
@@ -31,8 +28,6 @@ public final class FrontFolder implements AutoCloseable {
   private final Object lock = new Object();
   private final FileDisk files;
   private final FrontLog log;
-  private final @Nullable PolledWriter polled;
-  private final List<Executor> threads = new CopyOnWriteArrayList<>();
 
   /** What the completion that holds the lock has left to do without it. */
   private List<Runnable> afterUnlock = new ArrayList<>();
@@ -42,23 +37,13 @@ public final class FrontFolder implements AutoCloseable {
    *
    * @param declaredUnitBytes as for {@link WriteUnit#of}
    * @param settings those of a log that has the server to itself
-   * @param mayPoll whether each log's thread has a core of its own, and calls {@link #drive}
    * @param fatal is called once, on any thread, if the disk fails
    */
-  public FrontFolder(
-      Path data,
-      int declaredUnitBytes,
-      LogSettings settings,
-      boolean mayPoll,
-      Consumer<String> fatal)
+  public FrontFolder(Path data, int declaredUnitBytes, LogSettings settings, Consumer<String> fatal)
       throws IOException {
-    files = FileDisk.open(data.resolve(NAME), declaredUnitBytes, this::completeAndWake, fatal);
-    polled =
-        mayPoll && AsyncWrite.isPossibleIn(data) ? new PolledWriter(files, this::complete) : null;
+    files = FileDisk.open(data.resolve(NAME), declaredUnitBytes, this::complete, fatal);
     synchronized (lock) {
-      log =
-          new FrontLog(
-              files, settings, new SecureRandom(), polled != null ? polled : new ThreadWriter());
+      log = new FrontLog(files, settings, new SecureRandom(), new ThreadWriter());
     }
   }
 
@@ -67,26 +52,6 @@ public final class FrontFolder implements AutoCloseable {
     Path above = logFolder.toAbsolutePath().resolve("..").normalize();
     boolean isLane = !CarefulFiles.isFolder(logFolder.resolve(NAME)) && LockedFolder.isLogs(above);
     return (isLane ? above : logFolder).resolve(NAME);
-  }
-
-  /**
-   * Begins or ends a write, if the logs' threads do that. Each calls it before and after its turns.
-   *
-   * @return whether the caller must call it again soon, and so may not sleep
-   */
-  boolean drive() {
-    if (polled == null) {
-      return false;
-    }
-    polled.drive();
-    return polled.isBusy();
-  }
-
-  private void completeAndWake(Runnable completion) {
-    complete(completion);
-    if (polled != null && polled.isBusy()) {
-      threads.forEach(thread -> thread.execute(() -> {}));
-    }
   }
 
   private void complete(Runnable completion) {
@@ -125,12 +90,11 @@ public final class FrontFolder implements AutoCloseable {
   }
 
   /**
-   * Adds a log that runs on this thread. All must be added before any is recovered.
+   * Adds a log. All must be added before any is recovered.
    *
    * @param disk gives the log's own disk, once the log is recovered
    */
-  Front addLane(Executor thread, Supplier<FileDisk> disk) {
-    threads.add(thread);
+  Front addLane(Supplier<FileDisk> disk) {
     synchronized (lock) {
       return new Locked(log.addLane(task -> afterUnlock.add(() -> disk.get().afterCheck(task))));
     }
@@ -187,8 +151,5 @@ public final class FrontFolder implements AutoCloseable {
   @Override
   public void close() {
     files.close();
-    if (polled != null) {
-      polled.close();
-    }
   }
 }

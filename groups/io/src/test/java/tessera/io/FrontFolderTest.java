@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.fail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,8 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.base.ActiveFormat;
 import tessera.base.Build;
@@ -37,8 +39,6 @@ import tessera.runtime.Clock;
 import tessera.runtime.Disk;
 
 /** Two logs and their front log on real files. Time passes only when they wait for it. */
-@ParameterizedClass
-@ValueSource(booleans = {false, true})
 final class FrontFolderTest {
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(100);
   private static final LogSettings SETTINGS =
@@ -53,9 +53,6 @@ final class FrontFolderTest {
   private int waiting;
 
   @TempDir Path data;
-
-  /** Polling needs Java 22 and ext4 or XFS. Without them both runs have the writer thread. */
-  @Parameter boolean mayPoll;
 
   @BeforeEach
   void startAndGetBusy() throws Exception {
@@ -132,6 +129,26 @@ final class FrontFolderTest {
     logs.forEach(this::assertIsWhole);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatAreOverwrittenInPlaceAreNotReliedOnAgain(boolean byOlderCopy) throws Exception {
+    var contents = new HashMap<Path, byte[]>();
+    for (Path file : SegmentFiles.list(data.resolve("front")).values()) {
+      byte[] now = Files.readAllBytes(file);
+      contents.put(file, byOlderCopy ? now : new byte[now.length]);
+    }
+    confirmUntilOnlyTheFrontLogHasIt();
+    for (Map.Entry<Path, byte[]> each : contents.entrySet()) {
+      Files.write(each.getKey(), each.getValue(), StandardOpenOption.WRITE);
+    }
+
+    assertThat(isInAnySegment(confirm())).as("the next record is in its segment").isTrue();
+    confirmUntilOnlyTheFrontLogHasIt();
+    kill();
+    start();
+    logs.forEach(this::assertIsWhole);
+  }
+
   @Test
   void nothingIsConfirmedOnceALogsOwnSegmentsAreEmptied() throws Exception {
     for (Path file : SegmentFiles.list(data).values()) {
@@ -151,10 +168,10 @@ final class FrontFolderTest {
 
   private void start() throws IOException {
     FileDisk.announce(data);
-    front = new FrontFolder(data, 0, SETTINGS.withMaxBatchDelayNanos(0), mayPoll, this::onFatal);
+    front = new FrontFolder(data, 0, SETTINGS.withMaxBatchDelayNanos(0), this::onFatal);
     for (Path folder : folders()) {
       FileDisk disk = FileDisk.open(folder, completions::add, this::onFatal);
-      disk.use(front.addLane(completions::add, () -> disk));
+      disk.use(front.addLane(() -> disk));
       disks.add(disk);
     }
     var format = new ActiveFormat(Build.named(""), this::onFatal);
@@ -177,12 +194,16 @@ final class FrontFolderTest {
   private void confirmUntilOnlyTheFrontLogHasIt() throws Exception {
     for (int inFront = 0, tries = 0; inFront < 3; tries++) {
       assertThat(tries).as("the records before the front log is used").isLessThan(5_000);
-      String record = "record " + confirmed.size() + ".";
-      confirmed.add(record);
-      logs.forEach(log -> append(log, record));
-      runUntil(() -> waiting == 0);
-      inFront = isInAnySegment(record) ? 0 : inFront + 1;
+      inFront = isInAnySegment(confirm()) ? 0 : inFront + 1;
     }
+  }
+
+  private String confirm() throws InterruptedException {
+    String record = "record " + confirmed.size() + ".";
+    confirmed.add(record);
+    logs.forEach(log -> append(log, record));
+    runUntil(() -> waiting == 0);
+    return record;
   }
 
   private void append(Log log, String record) {
@@ -196,9 +217,6 @@ final class FrontFolderTest {
     for (long deadline = System.nanoTime() + SECONDS.toNanos(60); !isDone.getAsBoolean(); ) {
       assertThat(deadline - System.nanoTime()).as("the time left").isPositive();
       logs.forEach(SegmentedLog::flush);
-      while (front != null && front.drive()) {
-        Thread.onSpinWait();
-      }
       Runnable completion = completions.poll(50, MILLISECONDS);
       if (completion != null) {
         completion.run();

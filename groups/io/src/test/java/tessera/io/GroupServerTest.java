@@ -1,10 +1,13 @@
 package tessera.io;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,32 @@ final class GroupServerTest {
   void aClosedServerFreesItsPortAndFolderAndItsSuccessorHasItsMessages() throws IOException {
     assertThat(append("one ")).isEqualTo("one ");
     assertThat(append("two")).isEqualTo("one two");
+  }
+
+  @Test
+  void aBusyServerConfirmsThroughItsFrontLog() throws IOException {
+    try (var server = GroupServer.open(A, Map.of(A, address), folder, SECRET)) {
+      server.createGroup(new GroupId(1), new Roster(List.of(A)));
+      server.run(
+          group -> {
+            Runnable next = () -> group.multicast("a message".getBytes(UTF_8));
+            server.execute(next);
+            return new Concatenation(
+                new StringBuilder(),
+                () -> server.execute(frontLogHas("a message") ? server::stop : next));
+          });
+    }
+
+    assertThat(frontLogHas("a message")).isTrue();
+  }
+
+  private boolean frontLogHas(String text) {
+    try {
+      Path file = SegmentFiles.pathOf(folder.resolve("front"), 0);
+      return Files.exists(file) && new String(Files.readAllBytes(file), ISO_8859_1).contains(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

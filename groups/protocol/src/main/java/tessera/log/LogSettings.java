@@ -40,6 +40,12 @@ public record LogSettings(
 
   private static final long REST_PER_CHANGE_NANOS = MICROSECONDS.toNanos(200);
 
+  /** The usual rest would be a third of an edit's latency on a server with several cores. */
+  private static final long SHORT_BATCH_DELAY_NANOS = MICROSECONDS.toNanos(500);
+
+  /** Logs share a disk, which takes only so many syncs a second. */
+  private static final long BATCH_DELAY_NANOS_PER_LOG = MICROSECONDS.toNanos(125);
+
   static final int MIN_SEGMENT_BYTES = 4 * MIN_BATCH_BYTES;
 
   public static final LogSettings DEFAULT =
@@ -170,6 +176,14 @@ public record LogSettings(
         retryNanos,
         maxBatchDelayNanos,
         length.forHeap(heapBytes));
+  }
+
+  /** Shortens the rests of a server with so many logs, unless its one core needs them. */
+  public LogSettings forProcessors(int processors, int logs) {
+    return processors > 1
+        ? withMaxBatchDelayNanos(
+            Math.max(SHORT_BATCH_DELAY_NANOS, logs * BATCH_DELAY_NANOS_PER_LOG))
+        : this;
   }
 
   public LogSettings withMaxBatchDelayNanos(long nanos) {

@@ -34,8 +34,8 @@ public final class LaneThreads implements ServiceThread, Lanes {
 
   private final List<ProtocolThread> lanes = new ArrayList<>();
   private final List<Executor> threads = new ArrayList<>();
+  private final int processors = Runtime.getRuntime().availableProcessors();
   private final BoardLanes boards;
-  private final boolean haveOwnCores;
   private volatile List<Node> nodes = List.of();
   private @Nullable AuditLog auditLog;
 
@@ -56,7 +56,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
    */
   public LaneThreads(
       InetSocketAddress listen, Address advertised, int count, @Nullable CpuList otherCores) {
-    haveOwnCores = otherCores != null;
+    boolean haveOwnCores = otherCores != null;
     boards = new BoardLanes(count);
     // A pinned thread would count only its own core.
     var turns =
@@ -80,13 +80,9 @@ public final class LaneThreads implements ServiceThread, Lanes {
     }
   }
 
-  public boolean haveOwnCores() {
-    return haveOwnCores;
-  }
-
   /** Returns the settings of a log that suit the lanes' pacing. */
   public LogSettings logSettings() {
-    return lanes.get(0).logSettings(count());
+    return LogSettings.DEFAULT.forProcessors(processors, count());
   }
 
   /**

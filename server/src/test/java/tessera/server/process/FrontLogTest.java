@@ -19,7 +19,6 @@ final class FrontLogTest {
   private static final String EDIT =
       "{'client':'c','n':%d,'boards':{'doc':[{'op':'add','path':'/-','value':%1$d}]}}";
 
-  /** Lanes with cores of their own write the front log themselves. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void everyConfirmedEditIsThereAfterTheNextStart(
