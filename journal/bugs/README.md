@@ -188,6 +188,7 @@
 - [Readers of history ran a server out of memory](history-readers-fill-the-heap.md)
 - [The Java client gave an edit up although the history was kept](history-search-times-out.md)
 - [Nothing waited for history that had been put back](history-that-is-put-back-is-not-awaited.md)
+- [A replica took a snapshot without a majority, and never copied its history](history-without-a-majority.md)
 - [A survivor's hold for another move was taken for its share of a confirmed one](hold-passes-for-a-share.md)
 - [One edit beside a large hold froze a berth plan's servers](holds-of-large-parts.md)
 - [A new server that listed its seeds by host names could not join](host-names-keep-a-server-out.md)

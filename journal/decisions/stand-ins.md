@@ -33,7 +33,7 @@ The groups' protocol did not change. A stand-in and the return from it are four 
 
 A board is worse off in two ways. Between the two steps of a swap its roster has four servers and needs all three that run, for a fraction of a second. And if the lost zone returns just as a second one is lost, about half of the boards that took a stand-in have their majority in that second zone, and wait for it.
 
-If a majority of a board is lost for good while a stand-in has no history, the absentee's may be the last. It keeps its place through `accept-loss`, but its history then goes into a kept copy. An absentee that is replaced, drained or removed [erases even the last history](../runs/independent-tests-of-stand-ins.md).
+If a majority of a board is lost for good while a stand-in has no history, the absentee's may be the last. It keeps its place through `accept-loss`, but its history then goes into a kept copy. Otherwise it [keeps its place for as long as it may have the last history](../runs/independent-tests-of-stand-ins.md#in-the-simulator).
 
 ## Results
 

@@ -1,6 +1,6 @@
 # Independent tests of stand-ins
 
-**No confirmed edit was lost, and no all-clear was false.** Two bugs were fixed. One is open: an absent server that loses its place erases its history, even if that is the last.
+**No confirmed edit was lost, and no all-clear was false.** Three bugs were fixed. In the worst, an absent server that lost its place erased its history, even if that was the last.
 
 ## On real servers
 
@@ -28,13 +28,15 @@ The first run had 1,500 edits a board, and proved less than it seemed to: a newc
 
 The absentee was left with the last history, by deleting the files of both other regulars.
 
-| Then | With stand-ins | Without |
+| Then | With stand-ins, before the fix | Without |
 | --- | --- | --- |
 | The absentee is drained, and returns. | It erases the history. | The board waits, and keeps it. |
 | It returns after `--replace-after`, or after a resize. | The history counts as lost. It came back only because rebalancing chose that server at once. | The board waits, and keeps it. A resize was not run. |
 | Both other regulars are declared lost instead, and it returns. | The board answers 410, and a kept copy has the history. | not run |
 
-A dead member leaves a roster only once a majority of the next one has the whole history. The group enforces that, but the directory forgets an absentee without asking the group. The cure is for a board to report when its stand-ins have the history, and for the directory to keep the regulars until then. Both cases are [known issues](../../docs/known-issues.md#lost-history-and-audit-records).
+A dead member leaves a roster only once a majority of the next one has the whole history. The group enforces that, but the directory forgot an absentee without asking the group. A board now reports when no majority has the whole history (`HistoryReporter`), and its absentees then keep their places. The report takes a second or two, so a history that is lost within that time before a drain or a replacement is not covered.
+
+A drained absentee cannot join a roster, so its drain waits until the operator cancels it. Letting it hand over its history without a replica would end that wait, but needs a new way to read a history. The last row of the table stays a [known issue](../../docs/known-issues.md#lost-history-and-audit-records).
 
 ## A stall of 15 s that had nothing to do with stand-ins
 

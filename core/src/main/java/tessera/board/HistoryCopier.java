@@ -41,6 +41,9 @@ import tessera.runtime.Clock;
  * still asked for now and then. A member that is silent may have them, however long that lasts. It
  * is passed over only if they have expired, or more members than are silent have discarded them.
  *
+ * <p>A replica that is catching up copies too, since it may never meet a majority. It only takes
+ * what its peers give, and leaves every conclusion from a lack until it has caught up.
+ *
  * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
  * While pages do arrive, a copy also asks all peers for the pages that follow. Only the answers for
  * the first page decide anything: one that was asked for ahead and has not come is asked for again.
@@ -168,12 +171,14 @@ public final class HistoryCopier {
     Copy copy = unfinished.get(id);
     if (copy != null) {
       copy.onBoardChanged();
-    } else if (board.group().status() == Group.Status.CATCHING_UP) {
-      return;
-    } else if (board.editHistory().lacksEdits()) {
+    } else if (board.editHistory().lacksEdits()
+        && (!board.isCatchingUp() || (board.isCreated() && board.needsWholeHistory()))) {
       copy = new Copy(board);
       unfinished.put(id, copy);
-      enqueue(copy);
+      copy.begin();
+    }
+    if (board.isCatchingUp()) {
+      return;
     }
     if (!board.editHistory().lacksEdits() && board.canAnswer()) {
       board.editHistory().onNothingMissing();
@@ -184,6 +189,7 @@ public final class HistoryCopier {
   private void noteProgress(Board board) {
     GroupId id = board.group().id();
     if (board.editHistory().isIncomplete()
+        && !board.isCatchingUp()
         && !board.group().isFrozen()
         && !plan.mayPutOff(board.group())) {
       incomplete.add(id);
@@ -226,6 +232,7 @@ public final class HistoryCopier {
     private final Clock.Timer rest = clock.timer(this::beginPass);
     private boolean isResting;
     private boolean wasPutOff;
+    private boolean wasCatchingUp;
 
     /** The view in which this pass began. */
     private long view;
@@ -243,8 +250,28 @@ public final class HistoryCopier {
       this.reported = history.gaps();
     }
 
+    /** Catching up usually takes a moment, and should not share its links with the history. */
+    void begin() {
+      wasCatchingUp = board.isCatchingUp();
+      if (wasCatchingUp) {
+        isResting = true;
+        rest.setAfter(RETRY_NANOS);
+      } else {
+        enqueue(this);
+      }
+    }
+
     void onBoardChanged() {
-      if (isResting && view != board.group().view().number()) {
+      if (board.isCatchingUp()) {
+        return;
+      }
+      boolean hasJustCaughtUp = wasCatchingUp;
+      wasCatchingUp = false;
+      if (hasJustCaughtUp) {
+        failures = 0;
+        reported = history.gaps();
+      }
+      if (isResting && (hasJustCaughtUp || view != board.group().view().number())) {
         failures = 0;
         rest.setWithin(0);
       }
@@ -317,7 +344,7 @@ public final class HistoryCopier {
     }
 
     private void copy(Ranges.Range range) {
-      if (!history.hasSparedAfter(range.after())) {
+      if (board.isCatchingUp() || !history.hasSparedAfter(range.after())) {
         askPeers(range);
         return;
       }
@@ -359,14 +386,14 @@ public final class HistoryCopier {
     }
 
     private boolean mayTake() {
-      return equals(unfinished.get(board.group().id())) && board.canAnswer();
+      return equals(unfinished.get(board.group().id())) && board.hasSoundHistory();
     }
 
     /** Returns false, and ends this attempt, if the replica was erased or its state is in doubt. */
     private boolean isCurrent() {
       if (!equals(unfinished.get(board.group().id()))) {
         makeWay();
-      } else if (!board.canAnswer()) {
+      } else if (!board.hasSoundHistory()) {
         retryLater();
       } else {
         return true;
@@ -402,6 +429,7 @@ public final class HistoryCopier {
       private int silent = plan.hasAbsentee(board.group()) ? 1 : 0;
       private int discarders;
       private boolean isExpired;
+      private final boolean mayConclude = !board.isCatchingUp();
       private final long beganNanos = clock.nanos();
       private int awaited;
       private long fetchedBytes;
@@ -501,7 +529,7 @@ public final class HistoryCopier {
         pagesAtOnce = 1;
         if (fetchedBytes > 0) {
           onCopied(fetchedBytes); // Later pages have arrived, so the lack may be a smaller one.
-        } else if (silent > 0 && discarders <= silent && !isExpired) {
+        } else if (!mayConclude || (silent > 0 && discarders <= silent && !isExpired)) {
           skipThrough(lackingThrough);
         } else {
           history.salvage(after, lackingThrough, this::onSalvaged);

@@ -223,11 +223,12 @@ final class ReadHandler {
 
   private void readPage(long id, Request.History request, Reader reader, boolean current) {
     boolean canAnswer = board.canAnswer();
+    boolean mayRead = canAnswer || mayGiveEdits(reader);
     long after = history.jumps().skipGapsAfter(request.after());
     long count = Math.min(request.limit(), editsAfter(after));
     if (canAnswer && history.jumps().isInGap(after)) {
       finish(id, Answer.Invalid.inGap(history.jumps().lastSeqUpTo(after)));
-    } else if (!canAnswer || (count <= 0 && !current)) {
+    } else if (!mayRead || (count <= 0 && !(current && canAnswer))) {
       finish(id, board.refusal());
     } else if (request.after() > board.seq() && !reader.isPeer()) {
       finish(id, Answer.Invalid.aheadOf(board.seq()));
@@ -252,10 +253,16 @@ final class ReadHandler {
           page ->
               finish(
                   id,
-                  board.canAnswer()
+                  (canAnswer && board.canAnswer())
+                          || (page.outcome() == HistoryPage.Outcome.FOUND && mayGiveEdits(reader))
                       ? answerOf(page, request, after, reader, current)
                       : board.refusal()));
     }
+  }
+
+  /** A replica that is catching up gives a copier the edits that it has, and tells of no lack. */
+  private boolean mayGiveEdits(Reader reader) {
+    return reader == Reader.COPIER && board.hasSoundHistory();
   }
 
   private Answer answerOf(

@@ -27,6 +27,8 @@ import tessera.group.api.Roster;
  *     left out. Only listings heed it, since the board's own mark is authoritative
  * @param regulars the servers that the board returns to, while it has {@linkplain StandInPlanner
  *     stand-ins}. It is otherwise left out
+ * @param needsAbsentees true while the board reports that no majority of its roster has the whole
+ *     history, and otherwise left out. Its absentees then keep their places
  */
 public record BoardEntry(
     String name,
@@ -40,7 +42,8 @@ public record BoardEntry(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rate,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer restoredBytes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean deleted,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ServerId> regulars) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ServerId> regulars,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean needsAbsentees) {
   /**
    * A board with this many edits a second is placed by its load. Others are only counted, because a
    * hot server can pass their tokens away, and then spends little on them.
@@ -81,7 +84,7 @@ public record BoardEntry(
       boolean isClosing) {
     this(
         name, settings, group, roster, replicas, target, founding, isClosing, null, null, null,
-        null);
+        null, null);
   }
 
   public boolean isNotedDeleted() {
@@ -139,6 +142,11 @@ public record BoardEntry(
     return regulars == null
         ? List.of()
         : regulars.stream().filter(server -> !roster.contains(server)).toList();
+  }
+
+  /** Whether an absentee may have the last copy of some of the history. */
+  public boolean isWaitingForHistory() {
+    return needsAbsentees != null && !absentees().isEmpty();
   }
 
   /** Whether the board has stand-ins, and this is one of the servers that it returns to. */
@@ -200,7 +208,8 @@ public record BoardEntry(
         rate,
         restoredBytes,
         deleted,
-        regulars);
+        regulars,
+        needsAbsentees);
   }
 
   BoardEntry founded() {
@@ -216,7 +225,8 @@ public record BoardEntry(
         rate,
         restoredBytes,
         deleted,
-        regulars);
+        regulars,
+        needsAbsentees);
   }
 
   BoardEntry boundFor(List<ServerId> servers) {
@@ -232,7 +242,8 @@ public record BoardEntry(
         rate,
         restoredBytes,
         deleted,
-        regulars);
+        regulars,
+        needsAbsentees);
   }
 
   BoardEntry withRegulars(@Nullable List<ServerId> servers) {
@@ -248,7 +259,25 @@ public record BoardEntry(
         rate,
         restoredBytes,
         deleted,
-        servers);
+        servers,
+        servers == null ? null : needsAbsentees);
+  }
+
+  BoardEntry needingAbsentees(boolean needs) {
+    return new BoardEntry(
+        name,
+        settings,
+        group,
+        roster,
+        replicas,
+        target,
+        founding,
+        isClosing,
+        rate,
+        restoredBytes,
+        deleted,
+        regulars,
+        needs ? true : null);
   }
 
   BoardEntry resized(int count) {
@@ -264,6 +293,7 @@ public record BoardEntry(
         rate,
         restoredBytes,
         deleted,
+        null,
         null);
   }
 
@@ -281,7 +311,8 @@ public record BoardEntry(
         reported,
         restoredBytes,
         deleted,
-        regulars);
+        regulars,
+        needsAbsentees);
   }
 
   BoardEntry withClosing(boolean closing) {
@@ -297,7 +328,8 @@ public record BoardEntry(
         rate,
         restoredBytes,
         deleted,
-        regulars);
+        regulars,
+        needsAbsentees);
   }
 
   BoardEntry notedDeleted(boolean is) {
@@ -313,7 +345,8 @@ public record BoardEntry(
         rate,
         restoredBytes,
         is ? true : null,
-        regulars);
+        regulars,
+        needsAbsentees);
   }
 
   boolean isTarget(Roster other) {
@@ -341,6 +374,7 @@ public record BoardEntry(
         rate,
         restoredBytes,
         deleted,
-        kept);
+        kept,
+        kept == null ? null : needsAbsentees);
   }
 }

@@ -84,6 +84,7 @@ final class LoadIndex {
     String zone = "";
     boolean isDown;
     boolean isFull;
+    boolean isRemoved;
 
     /** Is 0 if it is not known. */
     long heapBytes;
@@ -222,6 +223,7 @@ final class LoadIndex {
     host.zone = position.server().zone();
     host.heapBytes = Objects.requireNonNullElse(position.server().heapBytes(), 0L);
     host.isDown = position.isDown();
+    host.isRemoved = position.duty() == FleetPosition.Duty.REMOVED;
     host.isFull = !position.hasRoom();
     if (host.cell != null) {
       change(host.cell, cell -> cell.remove(host));

@@ -156,7 +156,8 @@ record RecoveryRules(Directory directory, ServerRules servers) {
             known.rate(),
             known.restoredBytes(),
             known.deleted(),
-            hasLaterSize && offered.replicas() != known.replicas() ? null : known.regulars());
+            hasLaterSize && offered.replicas() != known.replicas() ? null : known.regulars(),
+            known.needsAbsentees());
     if (offered.roster().epoch() > known.roster().epoch()) {
       merged = merged.at(offered.roster());
     }

@@ -19,8 +19,8 @@ import tessera.directory.RebalanceScope.Absences;
  * former roster as the board's <em>regulars</em>, and returns to them when they are back. Until
  * then the stand-in copies no history, and the <em>absentee</em> keeps its own.
  *
- * <p>An absentee loses its place just when it would have been replaced otherwise. A stand-in then
- * becomes a regular.
+ * <p>An absentee loses its place just when it would have been replaced otherwise, and so not while
+ * it may have the last history. A stand-in then becomes a regular.
  */
 record StandInPlanner(LoadIndex loads) {
   /**
@@ -38,7 +38,9 @@ record StandInPlanner(LoadIndex loads) {
     List<Load> intended = loads.of(board.intended());
     List<Load> regulars = loads.of(board.regulars());
     regulars.removeIf(
-        load -> !mayStay.test(load) || (!intended.contains(load) && load.host.hasOneOf(intended)));
+        load ->
+            !(mayStay.test(load) || isNeeded(load, board))
+                || (!intended.contains(load) && load.host.hasOneOf(intended)));
     var others = new ArrayList<>(intended);
     others.removeIf(load -> regulars.contains(load) || !mayStay.test(load));
     while (regulars.size() < board.replicas() && !others.isEmpty()) {
@@ -50,6 +52,14 @@ record StandInPlanner(LoadIndex loads) {
         intended.containsAll(regulars)
             && loads.of(board.involved()).stream().filter(mayStay).allMatch(regulars::contains);
     return board.withRegulars(isOver ? null : regulars.stream().map(load -> load.id).toList());
+  }
+
+  /** Whether an absentee may have the last history. A removed one that is down is gone for good. */
+  private static boolean isNeeded(Load load, BoardEntry board) {
+    return board.needsAbsentees() != null
+        && !board.roster().contains(load.id)
+        && !load.isGone()
+        && !(load.host.isDown && load.host.isRemoved);
   }
 
   /**

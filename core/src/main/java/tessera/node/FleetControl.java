@@ -7,6 +7,7 @@ import tessera.control.fleet.BoardBootstrap;
 import tessera.control.fleet.DownReporter;
 import tessera.control.fleet.FormatFollower;
 import tessera.control.fleet.HeapRelief;
+import tessera.control.fleet.HistoryReporter;
 import tessera.control.fleet.RateReporter;
 import tessera.control.fleet.Rebalancer;
 import tessera.control.fleet.ReplicaLifecycle;
@@ -47,6 +48,7 @@ final class FleetControl {
             downReporter,
             clock,
             stack.metrics());
+    mirror.addListener(new HistoryReporter(config.name(), mirror, directory, boards, clock));
     this.reconciler =
         new RosterReconciler(
             config.name(),

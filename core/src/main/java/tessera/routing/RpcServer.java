@@ -156,7 +156,7 @@ final class RpcServer {
       rpcStreams.offer(peer, RpcStreams.CALLS, response);
     } else if ((isStep
             ? rpcStreams.offerForCut(peer, response)
-            : rpcStreams.offer(peer, rpcStreams.streamFor(peer, reply.answer()), response))
+            : rpcStreams.offer(peer, RpcStreams.streamOf(reply.answer()), response))
         == null) {
       respond(
           caller,

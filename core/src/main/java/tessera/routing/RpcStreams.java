@@ -2,11 +2,9 @@ package tessera.routing;
 
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,14 +38,20 @@ final class RpcStreams {
   private static final int FEED_STREAMS = 4;
 
   /**
+   * The stream for the pages of a history's copy, behind which no client should wait. Only servers
+   * of format 13 ask for those, and know this stream.
+   */
+  private static final int COPIES = FIRST_FEED + FEED_STREAMS;
+
+  private static final int STREAMS = COPIES + 1;
+
+  /**
    * Once this much is queued over all peers, a stream other than {@link #CALLS} may queue only up
    * to {@link #SHARE_BYTES}.
    */
   private static final int SOFT_LIMIT_BYTES = 6 << 20;
 
   private static final int SHARE_BYTES = 64 << 10;
-
-  private static final int OVERTAKING_BYTES = 8 << 10;
 
   /**
    * The hard limit for {@link #offer}. It leaves room for the largest board on top of the soft
@@ -77,9 +81,6 @@ final class RpcStreams {
   private final Counter outsizeBytes;
   private final Map<ServerId, @Nullable RpcStream[]> byPeer = new HashMap<>();
 
-  /** Their last page of a copy was large. The link takes it whole, so no queue here shows it. */
-  private final Set<ServerId> copyingPeers = new HashSet<>();
-
   private Consumer<ServerId> backlogListener = peer -> {};
   private BiPredicate<ServerId, Long> isCallForCut = (peer, call) -> false;
 
@@ -104,26 +105,9 @@ final class RpcStreams {
     return FIRST_FEED + Math.floorMod(feed, FEED_STREAMS);
   }
 
-  /**
-   * Returns the stream for the answer to a read. A few edits overtake the copy of a history, which
-   * is slow on a narrow link, unless the calls that they would join are waiting too.
-   */
-  int streamFor(ServerId peer, Answer read) {
-    if (read instanceof Answer.PackedEdits copied) {
-      if (copied.parcel().length > 2 * OVERTAKING_BYTES) {
-        copyingPeers.add(peer);
-      } else {
-        copyingPeers.remove(peer);
-      }
-    }
-    boolean overtakes =
-        read instanceof Answer.Edits page
-            && page.bases().isEmpty()
-            && copyingPeers.contains(peer)
-            && streamTo(peer, CALLS).queuedBytes() < OVERTAKING_BYTES
-            && page.events().stream().mapToLong(edit -> edit.opsJson().length).sum()
-                < OVERTAKING_BYTES;
-    return overtakes ? CALLS : BULK;
+  /** Returns the stream for the answer to a read. */
+  static int streamOf(Answer read) {
+    return read instanceof Answer.PackedEdits ? COPIES : BULK;
   }
 
   /** Queues a message if there is room, and otherwise returns null. */
@@ -247,7 +231,7 @@ final class RpcStreams {
   }
 
   @Nullable RpcMessage onFrame(ServerId peer, int stream, byte[] frame) {
-    if (stream < 0 || stream >= FIRST_FEED + FEED_STREAMS) {
+    if (stream < 0 || stream >= STREAMS) {
       throw new MalformedException("no lane has stream " + stream);
     }
     RpcStream rpcStream = streamTo(peer, stream);
@@ -332,8 +316,7 @@ final class RpcStreams {
   }
 
   private RpcStream streamTo(ServerId peer, int stream) {
-    @Nullable RpcStream[] streams =
-        byPeer.computeIfAbsent(peer, unused -> new RpcStream[FIRST_FEED + FEED_STREAMS]);
+    @Nullable RpcStream[] streams = byPeer.computeIfAbsent(peer, unused -> new RpcStream[STREAMS]);
     RpcStream rpcStream = streams[stream];
     if (rpcStream == null) {
       rpcStream = new RpcStream(links, peer, stream, start -> claimForArrival(peer, start));

@@ -384,6 +384,11 @@ public final class EditHistory {
     }
   }
 
+  /** Returns false during an import, and while a peer's snapshot is announced but not restored. */
+  public boolean isSettled() {
+    return upgrade == null && !stream.missing().contains(OPEN_END);
+  }
+
   /** Returns whether any edits are missing, even if they are {@link #lost}. */
   public boolean lacksEdits() {
     return !stream.missing().isEmpty();

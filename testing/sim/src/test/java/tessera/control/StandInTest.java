@@ -15,15 +15,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.PastRequest;
-import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.control.fleet.FleetSettings;
 import tessera.directory.BoardEntry;
-import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -123,18 +120,41 @@ class StandInTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the directory forgets an absentee without asking who else has the history",
-      withExceptions = Violation.class)
-  void anAbsenteeWithTheLastHistoryKeepsItWhenItIsDrained() {
+  void theDrainOfAnAbsenteeWithTheLastHistoryWaits() {
     ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
     order(new Command.Drain(absentee), A);
     fleet.runFor(HALF_A_MINUTE);
     fleet.restart(absentee);
     fleet.runFor(Duration.ofMinutes(2));
+    assertThat(status(A).changes()).anyMatch(change -> change.kind().equals("drain"));
 
-    Answer page = ask(new Request.History("b0", 0, 1), A);
-    Violation.require(page instanceof Answer.Edits, "no last copy is erased", "%s", page);
+    order(new Command.Undrain(absentee), A);
+    awaitHomes();
+
+    assertThat(fleet.counts().getOrDefault("history_edits_lost_total", 0L)).isZero();
+    assertHistoryVia(A);
+  }
+
+  @Test
+  void anAbsenteeWithTheLastHistoryIsNeitherReplacedNorResizedAway() {
+    ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
+    assertThat(ask(new Command.Resize("b0", 4), A)).isInstanceOf(Answer.Refused.class);
+    fleet.runFor(Duration.ofMinutes(6));
+    assertThat(entry().absentees()).extracting(ServerId::host).containsExactly(absentee);
+
+    fleet.restart(absentee);
+    awaitHomes();
+
+    assertThat(fleet.counts().getOrDefault("history_edits_lost_total", 0L)).isZero();
+    assertHistoryVia(A);
+  }
+
+  @Test
+  void theLastHistoryIsGivenUpWithAnAbsenteeThatIsRemoved() {
+    order(new Command.Remove(leaveTheLastHistoryWithAnAbsentee()), A);
+
+    await(() -> status(A).changes().isEmpty() && !status(A).lostHistory().isEmpty());
+    assertThat(entry().regulars()).isNull();
   }
 
   @Test

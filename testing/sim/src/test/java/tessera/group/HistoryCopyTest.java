@@ -109,14 +109,24 @@ final class HistoryCopyTest extends GroupScenario {
     recover();
   }
 
-  @Test
-  void aReplicaThatIsStillCopyingHasAPeerAnswerItsClient() {
-    beginWithAHistory();
+  /** The link has had time to learn its pace, and each page of the copy takes seconds. */
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 4_000, 8_000})
+  void aReplicaThatIsStillCopyingHasAPeerAnswerItsClient(int millis) {
+    begin(THREE.withSmallSettings());
+    for (int edit = 0; edit < 160; edit++) {
+      confirmVia(D, book("c", "B1", 0, 5), annotateWithNoise("c", 3_500, edit), cancel("c"));
+    }
+    confirmVia(D, book("c", "B1", 0, 5), annotateWithNoise("c", 932, 0), cancel("c"));
+    confirmManyVia(D, 30);
+    fleet.runFor(ofSeconds(1));
     refillSlowly(F);
+    fleet.runFor(ofMillis(millis));
 
-    var request = fleet.planner("ines").via(F).withAttempts(1).history(board, 38, 1);
+    var request = fleet.planner("ines").via(F).withAttempts(1).history(board, 160, 1);
 
     assertThat(answerTo(request)).isInstanceOf(Answer.Edits.class);
+    assertThat(fleet.server(F).isReady()).as("the copy has ended").isFalse();
     recover();
   }
 

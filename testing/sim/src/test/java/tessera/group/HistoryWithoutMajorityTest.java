@@ -11,47 +11,58 @@ import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
+import tessera.api.Report;
 import tessera.group.api.Group;
 import tessera.sim.check.Violation;
 
 /** A replica takes a snapshot from its only peer in reach, and the two are no majority. */
 final class HistoryWithoutMajorityTest extends HistoryScenario {
   @Test
-  @ExpectedToFail(
-      value = "a replica that is catching up copies no history",
-      withExceptions = Violation.class)
   void theHistoryOutlivesADonorThatWasInReachForLong() {
     giveASnapshotToG();
 
-    requireThatGCopiesTheHistory();
+    assertThat(requireThatGCopiesTheHistory()).isGreaterThanOrEqualTo(EDITS);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica that is catching up neither copies nor gives history",
-      withExceptions = Violation.class)
   void theHistoryIsCopiedThoughBothRestartAfterTheSnapshot() {
     giveASnapshotToG();
     fleet.crash(D);
     fleet.runFor(ofSeconds(1));
     fleet.crash(G);
-    fleet.restart(D, G);
+    fleet.restart(G);
+    fleet.runFor(AGES);
+    assertThat(fleet.server(G).metric("history_edits_lost_total")).isZero();
+    fleet.restart(D);
 
     requireThatGCopiesTheHistory();
   }
 
-  private void requireThatGCopiesTheHistory() {
-    fleet.runFor(ofSeconds(30));
-    assertThat(board.on(G).status()).isEqualTo(Group.Status.CATCHING_UP);
+  @Test
+  void aDonorThatIsLostRightAfterTheSnapshotLeavesAGapThatIsReported() {
+    giveASnapshotToG();
+    long skipped = board.on(G).seq();
 
     loseAllWhoMadeTheEdits();
 
-    long kept = editsFromTheFirst();
-    Violation.require(kept >= EDITS, "the history is whole", "it has %d edits", kept);
+    assertThat(board.on(G).seq()).isGreaterThanOrEqualTo(skipped);
+    assertThat(status().lostHistory()).containsExactly(new Report.Gap(board.name(), 1, skipped));
+  }
+
+  private long requireThatGCopiesTheHistory() {
+    fleet.runFor(ofSeconds(30));
+    assertThat(board.on(G).status()).isEqualTo(Group.Status.CATCHING_UP);
+    long inState = board.on(G).seq();
+    assertThat(inState).isGreaterThan(EDITS / 2);
+
+    loseAllWhoMadeTheEdits();
+
+    long kept = editsFromTheFirstUpTo(inState);
+    Violation.require(kept >= inState, "the history is whole", "it has %d edits", kept);
     assertThat(status().lostHistory()).isEmpty();
+    return kept;
   }
 
   private void giveASnapshotToG() {
@@ -72,9 +83,9 @@ final class HistoryWithoutMajorityTest extends HistoryScenario {
     fleet.runFor(ofSeconds(30));
   }
 
-  private long editsFromTheFirst() {
+  private long editsFromTheFirstUpTo(long last) {
     long after = 0;
-    while (after < EDITS
+    while (after < last
         && read(G, after) instanceof Answer.Edits page
         && !page.events().isEmpty()) {
       after += page.events().size();

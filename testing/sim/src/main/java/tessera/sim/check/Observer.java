@@ -56,6 +56,9 @@ public interface Observer {
   /** The multi-board edits that hold something on a replica, whenever that may have changed. */
   default void onHolding(ReplicaId copy, long seq, List<Tag> holds) {}
 
+  /** The replica is about to take a snapshot. These peers report that their history is whole. */
+  default void onMessagesSkipped(ReplicaId copy, List<ServerId> peersInReach) {}
+
   default void onRestored(ReplicaId copy) {}
 
   /** The state that a delivery or a snapshot has just made, unless it was tampered with. */
