@@ -38,6 +38,7 @@
 - [An import dropped the history that it had not yet imported](an-import-gives-up-history.md)
 - [A server that a board had outgrown could not be drained](an-outgrown-server-is-never-drained.md)
 - [A history file with an unreadable index was never freed](an-unreadable-pack-is-never-freed.md)
+- [A client's page of history waited behind the copy of that history](answer-waits-behind-a-copy.md)
 - [An app found no resources in its own jar](app-finds-no-resources.md)
 - [A user's app that kept the array it was given lost its board](app-shares-its-arrays.md)
 - [A confirmed multi-board edit was held again](applied-move-held-again.md)

@@ -43,5 +43,4 @@
 - [Where the time of a failover goes](short-failovers.md)
 - [A shorter path for a single edit](shorter-path.md)
 - [An edit of the TypeScript client has one stage](stages-of-an-edit.md)
-- [Two fixes for lost history that have yet to be merged](two-fixes-for-lost-history.md)
 - [Waiting for a spare segment](waiting-for-a-spare.md)

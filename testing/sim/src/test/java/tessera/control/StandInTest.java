@@ -153,7 +153,8 @@ class StandInTest extends FleetScenario {
   void theLastHistoryIsGivenUpWithAnAbsenteeThatIsRemoved() {
     order(new Command.Remove(leaveTheLastHistoryWithAnAbsentee()), A);
 
-    await(() -> status(A).changes().isEmpty() && !status(A).lostHistory().isEmpty());
+    await(
+        () -> status(A).changes().isEmpty() && !requireNonNull(status(A).lostHistory()).isEmpty());
     assertThat(entry().regulars()).isNull();
   }
 
