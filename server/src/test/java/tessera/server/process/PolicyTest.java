@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,22 @@ final class PolicyTest {
     write(policy, "s2", "s3");
     Await.until("all hold it", () -> isRevoked(old, "s2") && isRevoked(old, "s3"));
     assertThat(report(0)).contains("Every server holds the same policy.");
+  }
+
+  @Test
+  void aRequestThatWaitsShowsNoEditAfterItsTokenIsRevoked() throws Exception {
+    make("doc", "s1");
+    Http holder = via("s1", "--subject=feed", "--read=doc");
+    String cursor = holder.insist("POST", "/v1/changes", "{}").json().path("cursor").asString();
+    String poll = "{\"cursor\": \"%s\", \"waitMs\": 30000}".formatted(cursor);
+    var waiting = new FutureTask<>(() -> holder.send("POST", "/v1/changes", poll));
+    new Thread(waiting).start();
+
+    write("{'revoked': [{'subject': 'feed'}]}", "s1");
+    Await.until("it is revoked", () -> isRevoked(holder, "s1"));
+    assertThat(edit("doc", "{'op': 'add', 'path': '/a', 'value': 1}", "s2").code()).isEqualTo(200);
+
+    assertThat(waiting.get().json().path("reason").asString()).isEqualTo("revoked");
   }
 
   @Test

@@ -1028,8 +1028,20 @@ public final class HttpRoutes {
       if (heldCharge != null) {
         heldCharge.release();
       }
-      call.respond()
-          .accept(changesNothing ? ifAffordable(response, call, !subject.isEmpty()) : response);
+      boolean hasToken = !subject.isEmpty();
+      FullHttpResponse allowed = changesNothing && hasToken ? ifTokenHolds(response) : response;
+      call.respond().accept(changesNothing ? ifAffordable(allowed, call, hasToken) : allowed);
+    }
+
+    /** A read may have waited for edits that came after its token expired or was revoked. */
+    private FullHttpResponse ifTokenHolds(FullHttpResponse response) {
+      try {
+        bearer();
+        return response;
+      } catch (RequestDeniedException denial) {
+        response.release();
+        return HttpResponses.of(denial);
+      }
     }
   }
 }
