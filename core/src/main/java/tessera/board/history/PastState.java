@@ -50,7 +50,9 @@ public final class PastState {
   public void atSeq(long seq) {
     long ordinal = jumps.ordinalOf(seq);
     boolean isOfEdit = ordinal > 0 && jumps.seqOf(ordinal) == seq;
-    if (jumps.isInGap(seq) || !(isOfEdit || seq == seqBefore(ordinal + 1))) {
+    if (jumps.isInGap(seq)) {
+      scan.finish(Answer.Invalid.inGap(jumps.lastSeqUpTo(seq)));
+    } else if (!isOfEdit && seq != seqBefore(ordinal + 1)) {
       scan.finish(Answer.Invalid.inGap(jumps.seqOf(ordinal)));
     } else if (!isOfEdit) {
       withoutReplay(seq, null, 0);

@@ -60,6 +60,10 @@ final class RestoredHistoryTest {
     restore(backUp(UnaryOperator.identity()), keepsSeqs);
     restore(backUp(UnaryOperator.identity()), keepsSeqs);
     assertHistory(longer);
+    if (!keepsSeqs) {
+      assertThat(ask(new PastRequest.AtSeq("north", EDITS + 10)))
+          .isEqualTo(Answer.Invalid.inGap(EDITS));
+    }
     for (Event.Edit edit : List.of(longer.get(0), longer.get(EDITS - 1), longer.get(EDITS))) {
       assertThat(ask(new PastRequest.AtSeq("north", edit.seq())))
           .hasFieldOrPropertyWithValue("hash", edit.hash());
