@@ -17,7 +17,7 @@ public sealed interface BackupRequest extends Request {
   static BackupRequest read(Decoder in) {
     int kind = in.int31();
     return switch (kind) {
-      case 0 -> new ListBoards(in.string(), false, in.remaining() > 0 && in.flag());
+      case 0 -> new ListBoards(in.string(), false);
       case 1 -> new Copy(in.string());
       case 2 -> new Mark(in.string());
       case 3 -> new Tail(in.string(), in.number(), in.int31());
@@ -108,18 +108,8 @@ public sealed interface BackupRequest extends Request {
    *
    * @param isOfRetired whether it lists the retired names instead. Its boards are then those of
    *     them that are only written off
-   * @param isForOldCommand whether the command's release cannot restore a kept copy. The flag ends
-   *     the message, where a server of format 11 ignores it
    */
-  record ListBoards(String after, boolean isOfRetired, boolean isForOldCommand)
-      implements BackupRequest {
-    public ListBoards {
-      isForOldCommand = isForOldCommand && !isOfRetired;
-    }
-
-    public ListBoards(String after, boolean isOfRetired) {
-      this(after, isOfRetired, false);
-    }
+  record ListBoards(String after, boolean isOfRetired) implements BackupRequest {
 
     public ListBoards(String after) {
       this(after, false);
@@ -133,9 +123,6 @@ public sealed interface BackupRequest extends Request {
     @Override
     public void write(Encoder out) {
       out.number(isOfRetired ? 8 : 0).string(after);
-      if (isForOldCommand) {
-        out.flag(true);
-      }
     }
   }
 

@@ -281,8 +281,7 @@ public sealed interface Request
    * Asks for how many days a board's history is kept, and first sets that unless it is 0.
    *
    * @param isFirstWish whether it comes with the making of the board. That needs no admin and may
-   *     be repeated, so it only compares. Before format 12 it may set the retention of an unedited
-   *     board
+   *     be repeated, so it only compares
    * @param requireAt whether the board shall take only edits with {@code at}, or null to leave
    *     that. A request that sets it has no days
    */

@@ -535,12 +535,11 @@ public final class ArchiveStream {
     Ranges.of(0, floor).write(out);
     declared.write(out);
     out.number(lineage);
-    if (archive.runningTime().isStorable()) {
-      lost.write(out);
-      ages.write(out);
-      replaced.write(out);
-      successors.write(out.number(expiredThrough));
-    }
+
+    lost.write(out);
+    ages.write(out);
+    replaced.write(out);
+    successors.write(out.number(expiredThrough));
     return out.toBytes();
   }
 }

@@ -2,7 +2,6 @@ package tessera.archive;
 
 import tessera.base.Decoder;
 import tessera.base.Encoder;
-import tessera.base.Formats;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
@@ -45,7 +44,7 @@ final class LaneRecord {
   }
 
   private void save() {
-    if (log.format() >= Formats.HISTORY_SUCCESSION && !log.isDiskFull()) {
+    if (!log.isDiskFull()) {
       ledger.putState(new Encoder().number(runningMillis).number(lastBatch).toBytes());
     }
   }

@@ -3,7 +3,6 @@ package tessera.archive;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import tessera.base.Formats;
 import tessera.log.Log;
 import tessera.runtime.Clock;
 
@@ -45,12 +44,7 @@ final class RunningTime {
     return startMillis + NANOSECONDS.toMillis(nanos - startNanos);
   }
 
-  /** In an earlier format every restart begins the count again, so entries only last longer. */
-  boolean isStorable() {
-    return log.format() >= Formats.HISTORY_AGES;
-  }
-
-  /** Returns whether the time is due to be stored, and stores it if the format allows. */
+  /** Returns whether the time is due to be stored, and stores it. */
   boolean store() {
     long pauseMillis = (millis() - startMillis) / UPTIME_PER_STORE;
     pauseMillis = Math.min(Math.max(MIN_STORE_MILLIS, pauseMillis), MAX_STORE_MILLIS);

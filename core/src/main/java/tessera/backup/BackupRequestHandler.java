@@ -2,7 +2,6 @@ package tessera.backup;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -12,7 +11,6 @@ import tessera.api.BoardSpec;
 import tessera.api.RecoveredName;
 import tessera.api.Report;
 import tessera.app.App;
-import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.RestoreUpload;
 import tessera.control.fleet.CreateBoardHandler;
@@ -79,12 +77,8 @@ public final class BackupRequestHandler {
     List<Answer.Listing.Entry> boards = boardsOf(list).toList();
     String last =
         boards.size() < BOARDS_PER_PAGE ? null : boards.get(boards.size() - 1).spec().name();
-    if (!list.isOfRetired()
-        && (!list.isForOldCommand() || known.format() >= Formats.RECORDED_COPIES)
-        && RecoveredName.mayLieBetween(list.after(), last)
-        && known.positions().stream()
-            .filter(known::isListed)
-            .allMatch(it -> it.server().newestFormat() >= Formats.RECORDED_COPIES)) {
+    if (!list.isOfRetired() && RecoveredName.mayLieBetween(list.after(), last)) {
+
       copyLister.listAll(known, deadlineNanos, then);
     } else {
       then.accept(List.of());
@@ -155,16 +149,12 @@ public final class BackupRequestHandler {
   }
 
   private Answer pageOf(BackupRequest.ListBoards list, List<Report.KeptCopy> copies) {
-    Optional<Report.KeptCopy> unread = copies.stream().filter(it -> it.seq() == null).findAny();
+
     if (!mirror.isWhole()) {
       return RoutingRefusals.catchingUp("this server has just given up the whole directory");
     } else if (mirror.directory().whyIncomplete().isPresent()
         && !mirror.directory().awaitsOnlyConfirmation()) {
       return RoutingRefusals.catchingUp(mirror.directory().whyIncomplete().orElseThrow());
-    } else if (unread.isPresent() && list.isForOldCommand()) {
-      return RoutingRefusals.catchingUp(
-          "%s has not been able to read the kept copy %s: see its log, or delete the copy"
-              .formatted(unread.get().server(), unread.get().board()));
     }
     // A copy that has not been read is listed without an app.
     Stream<Answer.Listing.Entry> kept =

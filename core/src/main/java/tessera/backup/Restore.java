@@ -39,13 +39,11 @@ public final class Restore {
    *
    * @param shrunk how many boards have fewer replicas than before, for want of servers
    * @param unpinned how many were pinned on servers that this cluster lacks
-   * @param unretained the boards whose retention the servers were too old to take
    * @param withoutHistory how many may lack history that they had when they were saved
    */
-  public record Summary(
-      int boards, int shrunk, int unpinned, Set<String> unretained, int withoutHistory) {
+  public record Summary(int boards, int shrunk, int unpinned, int withoutHistory) {
     public Summary(int boards, int shrunk, int unpinned) {
-      this(boards, shrunk, unpinned, Set.of(), boards);
+      this(boards, shrunk, unpinned, boards);
     }
   }
 
@@ -60,7 +58,7 @@ public final class Restore {
   private final int width;
   private final Consumer<Summary> done;
   private final Set<String> entered = new TreeSet<>();
-  private final Set<String> unretained = new TreeSet<>();
+
   private List<ServerId> servers = List.of();
 
   /** Each restore fills a new cluster, so this random number tells its eras from all others. */
@@ -334,9 +332,7 @@ public final class Restore {
                   withoutHistory += hasBothEnds ? 0 : 1;
                   next.run();
                 }),
-        () ->
-            done.accept(
-                new Summary(boards().size(), shrunk, unpinned, unretained, withoutHistory)));
+        () -> done.accept(new Summary(boards().size(), shrunk, unpinned, withoutHistory)));
   }
 
   private void setRetention(String board, Runnable next) {
@@ -348,11 +344,7 @@ public final class Restore {
     cluster.ask(
         new BackupRequest.Retain(board, days),
         answer -> {
-          if (answer instanceof Answer.Invalid) {
-            unretained.add(board); // A server of format 11 does not know the request.
-          } else {
-            expect(Report.Retention.class, answer, "board " + board);
-          }
+          expect(Report.Retention.class, answer, "board " + board);
           next.run();
         });
   }

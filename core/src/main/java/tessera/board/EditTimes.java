@@ -41,7 +41,6 @@ final class EditTimes {
     long boardMillis = board.machine().content().timeMillis();
     if (millis < boardMillis - MAX_LEAD_MILLIS
         && !isCorrecting
-        && resources.format().number() >= Formats.TIME_CORRECTIONS
         && clocks.areBefore(boardMillis - MAX_LEAD_MILLIS, roster)) {
       isCorrecting = true;
       participant.multicast(

@@ -8,7 +8,6 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Retention;
-import tessera.base.Formats;
 import tessera.board.history.BaseSchedule;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
@@ -28,7 +27,7 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
                 given -> current.accept(given instanceof Answer.Reached ? report() : given));
           } else if (request.days() == 0 || request.days() == board.machine().retainDays()) {
             current.accept(report());
-          } else if (request.isFirstWish() && !mayGrantFirstWish()) {
+          } else if (request.isFirstWish()) {
             current.accept(
                 new Answer.Invalid(
                     Answer.Invalid.Reason.CONFLICT,
@@ -42,12 +41,6 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
                 given -> current.accept(given instanceof Answer.Reached ? report() : given));
           }
         });
-  }
-
-  private boolean mayGrantFirstWish() {
-    return resources.format().number() < Formats.FOUNDING_RETENTION
-        && board.machine().retainDays() == Request.Retention.DEFAULT_DAYS
-        && !board.hasAppliedEdits();
   }
 
   private Report report() {

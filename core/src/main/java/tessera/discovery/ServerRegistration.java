@@ -15,7 +15,6 @@ import tessera.api.Event;
 import tessera.api.Siblings;
 import tessera.base.Address;
 import tessera.base.ClusterId;
-import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.ChangeRejection;
@@ -339,13 +338,10 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
   private void register(@Nullable ServerEntry recorded) {
     registering = true;
     long replaces = recorded == null ? 0 : recorded.member().incarnation();
-    boolean hasCopies =
-        mirror.directory().format() >= Formats.RECORDED_COPIES
-            && !requireNonNull(lanesWithCopies).isEmpty();
-    ServerEntry entry =
-        mirror.directory().format() >= Formats.HEAP_PLACEMENT ? self : self.withHeap(null);
+    boolean hasCopies = !requireNonNull(lanesWithCopies).isEmpty();
+
     directory.submit(
-        new DirectoryChange.Register(entry, replaces, hasCopies ? lanesWithCopies : null),
+        new DirectoryChange.Register(self, replaces, hasCopies ? lanesWithCopies : null),
         answer -> {
           if (answer instanceof Answer.Rejected rejected
               && rejected.reason().equals(ChangeRejection.FULL.name())) {

@@ -9,7 +9,6 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
-import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
@@ -34,10 +33,6 @@ public record CopyCalls(
     AddressDistributor addresses,
     Router router,
     TimeoutQueue deadlines) {
-
-  boolean hasDuplicates() {
-    return mirror.directory().format() >= Formats.DUPLICATED_COPIES;
-  }
 
   /** Whether this server is neither drained nor removed, as far as it has heard. */
   boolean isStaying() {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Report;
-import tessera.base.Formats;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.DirectoryClient;
@@ -28,8 +27,7 @@ public record CopyDeletion(DirectoryMirror mirror, DirectoryClient directory, Cl
   }
 
   void conclude(String name, Answer ofServer, long deadlineNanos, Consumer<Answer> answer) {
-    if (ofServer instanceof Answer.Invalid
-        || mirror.directory().format() < Formats.RECORDED_COPIES) {
+    if (ofServer instanceof Answer.Invalid) {
       answer.accept(ofServer);
       return;
     }

@@ -12,7 +12,6 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Siblings;
-import tessera.base.Formats;
 import tessera.base.Member;
 
 /**
@@ -65,9 +64,7 @@ public final class CopyRefill {
    */
   public boolean isDone(Runnable askAgain) {
     if (!isDone && !isAsking) {
-      isDone =
-          calls.mirror().directory().format() < Formats.DUPLICATED_COPIES
-              || (!isDiskNew && former.isEmpty());
+      isDone = !isDiskNew && former.isEmpty();
       isAsking = !isDone;
       if (isAsking) {
         // The answer may come at once, and the caller is not ready for that.

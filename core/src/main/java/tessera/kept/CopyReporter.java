@@ -92,8 +92,7 @@ public final class CopyReporter implements DirectoryMirror.Listener {
 
   private void reportForLists() {
     Set<String> names = recorded == null ? Set.of() : namesIn(recorded);
-    if (format < Formats.RECORDED_COPIES
-        || copies.listLasting().stream().allMatch(it -> names.contains(it.board()))) {
+    if (cluster == 0 || copies.listLasting().stream().allMatch(it -> names.contains(it.board()))) {
       answerLists();
     } else {
       report();
@@ -108,7 +107,7 @@ public final class CopyReporter implements DirectoryMirror.Listener {
   }
 
   private void report() {
-    if (isReporting || format < Formats.RECORDED_COPIES) {
+    if (isReporting || cluster == 0) {
       return;
     }
     List<Report.KeptCopy> now =

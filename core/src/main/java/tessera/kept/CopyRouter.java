@@ -121,7 +121,7 @@ public record CopyRouter(
         request,
         deadlineNanos,
         given -> {
-          if (isNotFound(given) && calls.hasDuplicates()) {
+          if (isNotFound(given)) {
             var deny = new Command.DenyCopy(boardIn(request), ServerId.hostsOf(holders));
             calls.inquire(deny, deadlineNanos, answer);
           } else {

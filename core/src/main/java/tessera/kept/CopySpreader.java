@@ -115,10 +115,10 @@ public final class CopySpreader {
     List<String> names = copies.namesToSpread();
     isRunning = !names.isEmpty();
     if (isRunning) {
-      if (calls.hasDuplicates()) {
-        unplanned.addAll(names);
-        copies.onChanged(); // Nothing else tells of history that has been found damaged.
-      }
+
+      unplanned.addAll(names);
+      copies.onChanged(); // Nothing else tells of history that has been found damaged.
+
       pauseNanos = hasTransferFailed ? Math.min(2 * pauseNanos, MAX_PAUSE_NANOS) : PAUSE_NANOS;
       hasTransferFailed = false;
       timer.setAfter(pauseNanos);

@@ -432,9 +432,9 @@ public final class KeptCopies {
   /** Even a deletion only lets the copy expire, since no command destroys a last copy at once. */
   void release(LocalCopy kept, SetAsideCopy.Cause cause, int coveringEra) {
     if (byName.remove(kept.name, kept)) {
-      String label =
-          frozen.log().format() >= Formats.DUPLICATED_COPIES ? kept.name : kept.copy.label();
-      noteRelease(setAside.release(kept.copy.named(kept.original(), label), cause, coveringEra));
+
+      noteRelease(
+          setAside.release(kept.copy.named(kept.original(), kept.name), cause, coveringEra));
       onChanged();
     }
   }

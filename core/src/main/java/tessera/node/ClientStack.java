@@ -60,13 +60,7 @@ final class ClientStack {
     this.stepSender = new StepRouter(resolver, requests.directoryRequests, clock);
     var multiBoard =
         new MultiBoardRequestHandler(
-            stack.self(),
-            resolver,
-            stack.format(),
-            stepSender,
-            new AppRegistry(boardStack.apps),
-            heap,
-            deadlines);
+            stack.self(), resolver, stepSender, new AppRegistry(boardStack.apps), heap, deadlines);
     AdmissionQueue.Handler edits =
         (edit, deadlineNanos, reply) -> {
           if (edit.parts().size() > 1) {

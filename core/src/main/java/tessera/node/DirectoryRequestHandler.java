@@ -9,7 +9,6 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.backup.BackupRequestHandler;
-import tessera.base.Formats;
 import tessera.control.admin.CommandHandler;
 import tessera.control.fleet.CreateBoardHandler;
 import tessera.directory.BoardEntry;
@@ -54,16 +53,7 @@ record DirectoryRequestHandler(
 
   /** Answers a request that this handler {@link #includes} exactly once, by the deadline. */
   void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
-    if (request instanceof Request.CreateBoard create
-        && create.retainDays() != 0
-        && mirror.directory().format() < Formats.FOUNDING_RETENTION) {
-      if (mirror.directory().cluster() == 0) {
-        answer.accept(
-            RoutingRefusals.catchingUp("this server has yet to learn the cluster's format"));
-      } else {
-        submit(create.retaining(0), deadlineNanos, answer);
-      }
-    } else if (!mirror.isWhole() && !declaresAllKeepersLost(request)) {
+    if (!mirror.isWhole() && !declaresAllKeepersLost(request)) {
       directoryForwarder.refer(request, deadlineNanos, answer);
     } else if (request instanceof Request.CreateBoard create) {
       creations.submit(create, deadlineNanos, answer);

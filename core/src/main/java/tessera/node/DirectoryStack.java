@@ -102,7 +102,6 @@ final class DirectoryStack {
             zones,
             boards,
             peerRequests,
-            stack.format(),
             // A mirror would take a stall as a reason to leave a source that works.
             route -> !route.board().equals(DirectoryApp.NAME),
             clock,

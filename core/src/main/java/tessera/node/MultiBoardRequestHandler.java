@@ -9,8 +9,6 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.ServerHeap;
-import tessera.base.ActiveFormat;
-import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardRefusals;
@@ -24,7 +22,7 @@ import tessera.routing.TimeoutQueue;
 final class MultiBoardRequestHandler {
   private final Member self;
   private final BoardResolver resolver;
-  private final ActiveFormat format;
+
   private final StepSender stepSender;
   private final AppRegistry apps;
   private final TimeoutQueue deadlines;
@@ -35,7 +33,6 @@ final class MultiBoardRequestHandler {
   MultiBoardRequestHandler(
       Member self,
       BoardResolver resolver,
-      ActiveFormat format,
       StepSender stepSender,
       AppRegistry apps,
       ServerHeap heap,
@@ -44,7 +41,7 @@ final class MultiBoardRequestHandler {
     this.deletedBoards = new DeletedPartners(resolver);
     this.self = self;
     this.resolver = resolver;
-    this.format = format;
+
     this.stepSender = stepSender;
     this.apps = apps;
     this.deadlines = deadlines;
@@ -82,7 +79,7 @@ final class MultiBoardRequestHandler {
     if (given.answer() instanceof Answer.Rejected no && deletedBoards.noteIn(no)) {
       // The abort may be an earlier attempt's, and the board may be back since.
       deletedBoards.check(no.board(), deadlineNanos, reply, () -> reply.accept(given));
-    } else if (mayHideOutcome(given.answer()) && format.number() >= Formats.OUTCOME_LOOKUP) {
+    } else if (mayHideOutcome(given.answer())) {
       new OutcomeLookup(given, reply).ask(edit, 0, deadlineNanos);
     } else {
       reply.accept(given);

@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.base.ActiveFormat;
-import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.runtime.Clock;
 
@@ -19,13 +17,13 @@ final class FeedDelays {
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(1_500);
 
   private final RpcStreams rpcStreams;
-  private final ActiveFormat format;
+
   private final Clock.Timer timer;
   private final List<Meter> busy = new ArrayList<>();
 
-  FeedDelays(RpcStreams rpcStreams, ActiveFormat format, Clock clock) {
+  FeedDelays(RpcStreams rpcStreams, Clock clock) {
     this.rpcStreams = rpcStreams;
-    this.format = format;
+
     this.timer = clock.timer(this::review);
   }
 
@@ -66,10 +64,7 @@ final class FeedDelays {
     }
 
     private void review() {
-      if (latestAtReview != null
-          && latestAtReview.isWaiting()
-          && seq > reportedSeq
-          && format.number() >= Formats.FEED_PROGRESS) {
+      if (latestAtReview != null && latestAtReview.isWaiting() && seq > reportedSeq) {
         reportedSeq = seq;
         rpcStreams.send(peer, RpcStreams.CALLS, new RpcMessage.Delayed(feed, seq));
       }

@@ -8,8 +8,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Service;
-import tessera.base.ActiveFormat;
-import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
 import tessera.liveness.Liveness;
@@ -18,12 +16,12 @@ import tessera.liveness.Liveness;
 final class RemoteFeeds {
   private final RpcStreams rpcStreams;
   private final Liveness liveness;
-  private final ActiveFormat format;
+
   private final Map<ServerId, Map<Long, EventFeed>> open = new HashMap<>();
   private long lastNumber;
 
-  RemoteFeeds(RpcStreams rpcStreams, Liveness liveness, ActiveFormat format) {
-    this.format = format;
+  RemoteFeeds(RpcStreams rpcStreams, Liveness liveness) {
+
     this.rpcStreams = rpcStreams;
     this.liveness = liveness;
   }
@@ -43,9 +41,8 @@ final class RemoteFeeds {
 
       @Override
       public void setPaused(boolean isPaused) {
-        if (format.number() >= Formats.FEED_PROGRESS) {
-          rpcStreams.send(peer, RpcStreams.CALLS, new RpcMessage.Pace(number, isPaused));
-        }
+
+        rpcStreams.send(peer, RpcStreams.CALLS, new RpcMessage.Pace(number, isPaused));
       }
     };
   }

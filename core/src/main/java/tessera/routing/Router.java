@@ -10,7 +10,6 @@ import tessera.api.Event;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
-import tessera.base.ActiveFormat;
 import tessera.base.Decoder;
 import tessera.base.Member;
 import tessera.base.Metrics;
@@ -47,7 +46,6 @@ public final class Router {
       Zones zones,
       BoardTable boards,
       ServerRequestHandler serverHandler,
-      ActiveFormat format,
       Predicate<Route> reportsDelays,
       Clock clock,
       TimeoutQueue deadlines,
@@ -60,18 +58,10 @@ public final class Router {
     this.monitoredServers = monitoredServers;
     this.rpcStreams = new RpcStreams(links, boards.heap(), metrics);
     this.calls = new OutstandingCalls(rpcStreams, liveness, metrics);
-    this.remoteFeeds = new RemoteFeeds(rpcStreams, liveness, format);
+    this.remoteFeeds = new RemoteFeeds(rpcStreams, liveness);
     this.rpcServer =
         new RpcServer(
-            links,
-            rpcStreams,
-            liveness,
-            replicas,
-            localFeeds,
-            serverHandler,
-            format,
-            clock,
-            metrics);
+            links, rpcStreams, liveness, replicas, localFeeds, serverHandler, clock, metrics);
     this.forwarder =
         new RequestForwarder(
             self, replicas, calls, monitoredServers, zones, clock, deadlines, metrics);

@@ -18,9 +18,7 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Service;
-import tessera.base.ActiveFormat;
 import tessera.base.Counter;
-import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
@@ -58,7 +56,7 @@ final class RpcServer {
   private final LocalReplicaHandler replicas;
   private final LocalFeeds localFeeds;
   private final ServerRequestHandler serverHandler;
-  private final ActiveFormat format;
+
   private final FeedDelays delays;
   private final Clock clock;
   private final Counter callsExpired;
@@ -74,7 +72,6 @@ final class RpcServer {
       LocalReplicaHandler replicas,
       LocalFeeds localFeeds,
       ServerRequestHandler serverHandler,
-      ActiveFormat format,
       Clock clock,
       Metrics metrics) {
     this.links = links;
@@ -83,8 +80,8 @@ final class RpcServer {
     this.replicas = replicas;
     this.localFeeds = localFeeds;
     this.serverHandler = serverHandler;
-    this.format = format;
-    this.delays = new FeedDelays(rpcStreams, format, clock);
+
+    this.delays = new FeedDelays(rpcStreams, clock);
     this.clock = clock;
     this.callsExpired =
         metrics.counter("calls_expired_total", "Forwarded requests that arrived too late to serve");
@@ -240,9 +237,8 @@ final class RpcServer {
 
     @Override
     public void onBehind(long seq) {
-      if (format.number() >= Formats.FEED_PROGRESS) {
-        send(new RpcMessage.Behind(number, seq));
-      }
+
+      send(new RpcMessage.Behind(number, seq));
     }
 
     @Override

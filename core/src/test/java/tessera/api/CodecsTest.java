@@ -176,7 +176,6 @@ class CodecsTest {
             new Request.Redo(),
             new Request.FoundCluster(Request.FoundCluster.Step.BEGIN_RESTORE, 7),
             new BackupRequest.ListBoards("north"),
-            new BackupRequest.ListBoards("north", false, true),
             new BackupRequest.Copy("north"),
             new BackupRequest.Retain("north", 90),
             new Request.CreateBoard("north", "json", 3, "", List.of(), new byte[2], 90),

@@ -360,7 +360,7 @@ public final class EditHistory {
   /** Tells a peer how far the lack reaches that a read after this {@code seq} has met. */
   public Answer.Lacking lackAfter(long seq) {
     long ordinal = jumps.ordinalOf(seq) + 1;
-    if (ordinal <= stream.expiredThrough() && store.log().format() >= Formats.HISTORY_AGES) {
+    if (ordinal <= stream.expiredThrough()) {
       return new Answer.Lacking(stream.expiredThrough(), true, true);
     }
     return new Answer.Lacking(stream.lackingThrough(ordinal), stream.isGone(ordinal));

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
-import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.control.OpenCommand;
@@ -56,7 +55,7 @@ final class StopClaims {
   /** Answers whether the servers may stop, given the findings of a survey that has just ended. */
   void decide(List<ServerId> servers, Report.Findings findings, OpenCommand command) {
     Report.StopCheck check = StopCheck.of(servers, Set.of(), mirror.directory(), findings);
-    if (check.okToStop() && mirror.directory().format() >= Formats.STOP_CLAIMS) {
+    if (check.okToStop()) {
       new Attempt(servers, findings, command).askNext();
     } else {
       command.finish(check);

@@ -8,7 +8,6 @@ import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.app.App;
-import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.machine.MissingAppException;
 import tessera.directory.BoardEntry;
@@ -61,7 +60,7 @@ public final class AppVersions implements DirectoryMirror.Listener {
     String app =
         board != null && isVersionOf(request.app(), board.settings().app())
             ? board.settings().app()
-            : newest(request.app(), names, mirror.directory().format());
+            : newest(request.app(), names);
     return new Request.CreateBoard(
         request.board(),
         app,
@@ -116,12 +115,10 @@ public final class AppVersions implements DirectoryMirror.Listener {
     }
   }
 
-  /** Returns the app's last version among these that every release of this format can run. */
-  static String newest(String app, List<String> names, int format) {
+  /** Returns the app's last version among these. */
+  static String newest(String app, List<String> names) {
     return names.stream()
         .filter(name -> isVersionOf(app, name))
-        .filter(
-            name -> format >= Formats.JAR_RESOURCES || !name.endsWith(GuardedApp.WITH_RESOURCES))
         .reduce(app, (earlier, later) -> later);
   }
 

@@ -42,6 +42,14 @@ public final class ActiveFormat {
     listeners.add(listener);
   }
 
+  /** Stops a server that was sent to join a cluster whose format it can no longer write. */
+  public void refuse(ServerId member, int ofCluster) {
+    fatal.accept(
+        ("the cluster of %s has format %d, but this release joins only one of format %d or later:"
+                + " finalize its upgrade to 7e778559 first, or stop all its servers and start them on this release")
+            .formatted(member, ofCluster, Formats.OLDEST_WRITTEN));
+  }
+
   /** Takes note that the cluster has finalized this format, or a later one. */
   public void raiseTo(int finalized) {
     if (finalized > build.format()) {

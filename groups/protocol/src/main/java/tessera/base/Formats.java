@@ -23,7 +23,7 @@ public final class Formats {
    * ActiveFormat}. It rises when a release drops live upgrades from a format, so nothing that is
    * stored or hashed may depend on it.
    */
-  public static final int OLDEST_WRITTEN = 11;
+  public static final int OLDEST_WRITTEN = 12;
 
   /**
    * The first format whose records name their format. A record whose layout has not changed since
@@ -34,12 +34,6 @@ public final class Formats {
   /** The directory records the era in which a deleted board was sealed. */
   public static final int SEALED_ERAS = 12;
 
-  /** The directory records each server's kept copies, and backups hold them. */
-  public static final int RECORDED_COPIES = 12;
-
-  /** A kept copy is duplicated on other servers, and stores its name. */
-  public static final int DUPLICATED_COPIES = 12;
-
   /** A frozen replica is duplicated like a kept copy, and keeps its name when it is set aside. */
   public static final int DUPLICATED_FROZEN = 13;
 
@@ -48,12 +42,6 @@ public final class Formats {
 
   /** The directory knows the servers' heaps, and moves boards off one that is full. */
   public static final int HEAP_PLACEMENT = 12;
-
-  /** A board gets its retention while it is founded. */
-  public static final int FOUNDING_RETENTION = 12;
-
-  /** A decider can be asked for the outcome of a multi-board edit, without a new attempt. */
-  public static final int OUTCOME_LOOKUP = 12;
 
   /** The outcome of an edit with relative versions has a fingerprint that can leave them out. */
   public static final int SPLIT_FINGERPRINTS = 12;
@@ -73,17 +61,8 @@ public final class Formats {
   /** A berth plan records the names that pass to another berth or crane. */
   public static final int REUSED_NAMES = 13;
 
-  /** A board's time can be set back. */
-  public static final int TIME_CORRECTIONS = 12;
-
   /** The replay log of a user's app has every call, and not only the applied edits. */
   public static final int EXACT_REPLAY = 13;
-
-  /** A new board of a user's app finds its jar's resources by their URLs too. */
-  public static final int JAR_RESOURCES = 12;
-
-  /** A retry of an edit can name its earlier tries. */
-  public static final int NAMED_RETRIES = 12;
 
   /** A board's snapshot says when it last went on from an accepted loss. */
   public static final int DATED_LOSSES = 12;
@@ -91,44 +70,14 @@ public final class Formats {
   /** An app's reason that means something else to clients gets a prefix. */
   public static final int RESERVED_REASONS = 12;
 
-  /** A vouch names the last admission that it excuses. */
-  public static final int DATED_VOUCH = 12;
-
   /** An heir claims a deposited proof, and a lineage logs the mark from which it was inherited. */
   public static final int CLAIMED_PROOFS = 12;
-
-  /** The place of a proof tells a folder from a copy on a machine with the same names. */
-  public static final int EXACT_PLACES = 12;
-
-  /** A host answers for the lanes that it has lost with its disk. */
-  public static final int MISSING_LANES = 12;
-
-  /** A server that agrees to a group of the library says whether it is new. */
-  public static final int NEW_FOUNDERS = 12;
-
-  /** A lane stores its running time, and a history its lost ranges and its marks of age. */
-  public static final int HISTORY_AGES = 12;
-
-  /** A lane stores the number of its newest history file, and a history its replaced edits. */
-  public static final int HISTORY_SUCCESSION = 12;
-
-  /** A full disk's log lists a ledger's frames, and moves them one by one. */
-  public static final int MOVED_FRAMES = 12;
-
-  /** A restore can upload a board's history. */
-  public static final int RESTORED_HISTORY = 12;
 
   /** A board tells a backup its era and its tallies of moves, and a restore uploads those. */
   public static final int BACKUP_PROVENANCE = 13;
 
   /** A restored directory records the cluster of its backup, and whether it replaces that. */
   public static final int SUCCESSION = 13;
-
-  /** A yes of {@code ok-to-stop} is made known to the directory's members. */
-  public static final int STOP_CLAIMS = 12;
-
-  /** A feed's subscriber can pause it, and its source says that it is behind or delayed. */
-  public static final int FEED_PROGRESS = 12;
 
   /** The confirmation of a retry names the earlier try that was applied. */
   public static final int APPLIED_TRIES = 13;

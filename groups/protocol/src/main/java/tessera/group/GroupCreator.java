@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
-import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -189,12 +188,10 @@ public final class GroupCreator {
         creation.agreed().put(from.server(), inquiry);
         foundIfAgreed(creation);
       } else if (!inquiry.isAnswer() && agreesTo(inquiry.group(), inquiry.roster())) {
-        boolean saysNew =
-            node.links().formatSharedWith(from.server()) >= Formats.NEW_FOUNDERS && isNew;
+
         outboxFor(from.server())
             .post(
-                new Inquiry(
-                    true, inquiry.group(), inquiry.roster(), inquiry.askedNanos(), saysNew));
+                new Inquiry(true, inquiry.group(), inquiry.roster(), inquiry.askedNanos(), isNew));
       }
     }
   }

@@ -1,6 +1,7 @@
 package tessera.link;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -40,6 +41,9 @@ final class HandshakeProtocol {
   private static final Logger LOG = LoggerFactory.getLogger(HandshakeProtocol.class);
   private static final long ERROR_LOG_INTERVAL_NANOS = MINUTES.toNanos(1);
 
+  /** A wiped server of 7e778559 learns its cluster's format a moment later than its id. */
+  private static final long OLD_CLUSTER_PATIENCE_NANOS = SECONDS.toNanos(5);
+
   private final LocalEndpoint endpoint;
   private final Keyring keys;
   private final LinkListeners listeners;
@@ -56,6 +60,7 @@ final class HandshakeProtocol {
   private LongConsumer foreignListener = cluster -> {};
   private BiConsumer<ServerId, Address> fencedPeers = (server, address) -> {};
   private boolean nameTaken;
+  private long oldClusterDeadlineNanos = Clock.NEVER;
   private long nextErrorLogNanos;
   private long nextWrongSecretLogNanos;
 
@@ -208,6 +213,8 @@ final class HandshakeProtocol {
       seeds.onOwnGreeting(hello.greeting());
     } else if (!seeds.mayAnswer(hello)) {
       endpoint.metrics.count(DropReason.TOO_MANY_GREETINGS);
+    } else if (isFromOldCluster(hello)) {
+      onOldClustersHello(hello);
     } else if (isIncompatible(hello)) {
       onIncompatibleHello(hello);
     } else if (endpoint.isForeign(hello.cluster())) {
@@ -377,6 +384,25 @@ final class HandshakeProtocol {
         || (hello.claim() != Claim.RECLAIMED
             && foreignClaims.apply(hello.advertised()) == Claim.RECLAIMED)) {
       answer(hello, 0, false, Refusal.NONE);
+    }
+  }
+
+  /** By joining it, this server would raise its format, and so stop its older servers. */
+  private boolean isFromOldCluster(Hello hello) {
+    return endpoint.cluster() == 0
+        && hello.cluster() != 0
+        && hello.versions().oldest() < Formats.WIRE.oldest();
+  }
+
+  private void onOldClustersHello(Hello hello) {
+    endpoint.metrics.count(DropReason.INCOMPATIBLE);
+    if (answersUs(hello)) {
+      oldClusterDeadlineNanos =
+          Math.min(oldClusterDeadlineNanos, clock.nanos() + OLD_CLUSTER_PATIENCE_NANOS);
+      if (clock.nanos() >= oldClusterDeadlineNanos) {
+        endpoint.format.refuse(
+            hello.sender().server(), Formats.formatOfWire(hello.versions().oldest()));
+      }
     }
   }
 

@@ -10,9 +10,13 @@ import tessera.base.MalformedException;
 import tessera.base.Member;
 import tessera.base.ServerId;
 
-/** Finds servers of the releases before format 11, which drop today's hellos for their size. */
+/** Finds servers whose cluster has a format that this build can no longer write. */
 public final class VersionProbe {
-  private static final int HELLO_BYTES = 448;
+  /** The releases before format 11 drop a hello of any other size. */
+  private static final int SHORT_HELLO_BYTES = 448;
+
+  /** No server has this name, so none takes the probe for a rival of a peer. */
+  private static final ServerId PROBE = new ServerId("version-probe");
 
   /** Such a release is known to answer this version, so the greeting never changes. */
   private static final Formats.Range FIRST_LIVE_VERSION = Formats.wireOf(11, 11);
@@ -24,11 +28,21 @@ public final class VersionProbe {
     keys.hold(secrets);
   }
 
-  /** Returns a hello, which a server of such a release answers with its own. */
-  public byte[] greeting(ServerId self, Address advertised) {
+  /** Returns two hellos. A server of any release answers one of them with its own. */
+  public List<byte[]> greetings(ServerId self, Address advertised) {
+    return List.of(
+        greeting(FIRST_LIVE_VERSION, self, advertised, SHORT_HELLO_BYTES),
+        greeting(
+            Formats.wireOf(Formats.FIRST_VERSIONED, Formats.DISK.newest()),
+            PROBE,
+            advertised,
+            Hello.DATAGRAM_BYTES));
+  }
+
+  private byte[] greeting(Formats.Range versions, ServerId self, Address advertised, int bytes) {
     var hello =
         new Hello(
-            FIRST_LIVE_VERSION,
+            versions,
             new Member(self, 1),
             advertised,
             0,
@@ -41,24 +55,29 @@ public final class VersionProbe {
             NameRegistry.Holder.UNKNOWN,
             Claim.NONE,
             ClusterFacts.NONE);
-    return keys.sign(Arrays.copyOf(hello.toDatagram(), HELLO_BYTES));
+    return keys.sign(Arrays.copyOf(hello.toDatagram(), bytes));
   }
 
-  /** Returns the sender of an untrusted datagram, if that is the hello of such a release. */
+  /** Returns the sender of an untrusted datagram, if that is the hello of such a server. */
   public Optional<ServerId> outdatedSenderOf(byte[] datagram) {
-    if (datagram.length != HELLO_BYTES
+    if ((datagram.length != SHORT_HELLO_BYTES && datagram.length != Hello.DATAGRAM_BYTES)
         || datagram[1] != DatagramHeader.HELLO
         || !keys.isSigned(datagram)) {
       return Optional.empty();
     }
-    // Only the first two fields are the same in all releases.
+    // Only the first fields are the same in all releases.
     var in =
         new Decoder(
             datagram, DatagramHeader.PREFIX_BYTES, datagram.length - DatagramHeader.PREFIX_BYTES);
     try {
-      return Formats.Range.read(in).newest() < Formats.WIRE.oldest()
-          ? Optional.of(Member.read(in).server())
-          : Optional.empty();
+      Formats.Range versions = Formats.Range.read(in);
+      ServerId sender = Member.read(in).server();
+      Address.read(in);
+      // A server that has yet to join a cluster has the oldest format of its build.
+      boolean isInCluster = in.fixed64() != 0;
+      int version = isInCluster ? versions.oldest() : versions.newest();
+      boolean isProbe = datagram.length == SHORT_HELLO_BYTES && versions.equals(FIRST_LIVE_VERSION);
+      return version < Formats.WIRE.oldest() && !isProbe ? Optional.of(sender) : Optional.empty();
     } catch (MalformedException e) {
       return Optional.empty();
     }

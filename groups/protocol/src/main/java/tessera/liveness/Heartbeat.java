@@ -43,7 +43,7 @@ record Heartbeat(
     PROBE
   }
 
-  /** Whether the sender should be spared work, and why. Format 11 reads this as a flag. */
+  /** Whether the sender should be spared work, and why. */
   enum Pace {
     NORMAL,
     SLOW,

@@ -51,7 +51,7 @@ public interface Liveness {
    */
   boolean isSlow(ServerId server);
 
-  /** Returns whether another server is slow because it is about to stop. Format 11 need not say. */
+  /** Returns whether another server is slow because it is about to stop. */
   boolean isStopping(ServerId server);
 
   /**

@@ -131,8 +131,7 @@ public interface Ledger {
 
   /**
    * Writes the state and the places of the frames again, so that nothing depends on the record of a
-   * {@link #takeOver}. It does nothing before disk format 12, or if the ledger has no content, or
-   * has such a list already.
+   * {@link #takeOver}. It does nothing if the ledger has no content, or has such a list already.
    *
    * @return false if there is no room for that now
    */

@@ -1,6 +1,5 @@
 package tessera.log;
 
-import java.util.function.IntSupplier;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
@@ -17,19 +16,18 @@ import tessera.runtime.BootMark;
  *
  * @param id the incarnation of its first process
  * @param mark its mark
- * @param format the active format
  * @param isDiskOld whether this process found a log that lacks batches which were synced here
  */
-public record Lineage(long id, BootMark mark, IntSupplier format, boolean isDiskOld) {
+public record Lineage(long id, BootMark mark, boolean isDiskOld) {
   private static final int LEDGER = 7;
 
   public Lineage(long id, long place, boolean isDiskOld) {
-    this(id, BootMark.forgetful(place, place), () -> Formats.OLDEST_WRITTEN, isDiskOld);
+    this(id, BootMark.forgetful(place, place), isDiskOld);
   }
 
-  /** Returns where its mark is, in a form that every build of the cluster would recognize. */
+  /** Returns where its mark is, which tells this folder from a copy. */
   public long place() {
-    return format.getAsInt() >= Formats.EXACT_PLACES ? mark.place() : mark.placeByName();
+    return mark.place();
   }
 
   public boolean isAt(long place) {
@@ -54,11 +52,11 @@ public record Lineage(long id, BootMark mark, IntSupplier format, boolean isDisk
       lineage = inherits ? logged : lineage;
     }
     var out = new Encoder().fixed64(incarnation).fixed64(lineage);
-    if (inherits && log.format() >= Formats.CLAIMED_PROOFS) {
+    if (inherits) {
       out.number(Formats.CLAIMED_PROOFS).fixed64(mark.writer());
     }
     ledger.putState(out.toBytes());
     log.onBatchSynced(batch -> mark.set(incarnation, batch));
-    return new Lineage(lineage, mark, log::format, isDiskOld);
+    return new Lineage(lineage, mark, isDiskOld);
   }
 }

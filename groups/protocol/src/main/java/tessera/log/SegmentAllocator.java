@@ -2,7 +2,6 @@ package tessera.log;
 
 import static tessera.base.Invariants.invariant;
 
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.runtime.Clock;
@@ -24,7 +23,6 @@ final class SegmentAllocator {
   private final byte[] trailer;
   private final LogSettings settings;
   private final MoveSurvey survey;
-  private final BooleanSupplier mayEvacuate;
   private final Runnable onCreationEnded;
   private final Clock clock;
   private final Clock.Timer retry;
@@ -61,7 +59,6 @@ final class SegmentAllocator {
       LogTail tail,
       LogSettings settings,
       MoveSurvey survey,
-      BooleanSupplier mayEvacuate,
       Runnable onCreationEnded,
       Clock clock) {
     this.disk = disk;
@@ -71,7 +68,7 @@ final class SegmentAllocator {
     this.spareSegments = settings.spareSegments();
     this.heldSegments = spareSegments;
     this.survey = survey;
-    this.mayEvacuate = mayEvacuate;
+
     this.onCreationEnded = onCreationEnded;
     this.clock = clock;
     this.retry = clock.timer(this::onRetry);
@@ -120,7 +117,7 @@ final class SegmentAllocator {
     long most = settings.budgetBytes() / segmentBytes / BUDGET_PER_RESERVE;
     spareSegments = Math.max(settings.spareSegments(), Math.min(wanted, most));
     // A complete reserve holds up no write.
-    long usableBytes = mayEvacuate.getAsBoolean() ? (spareSegments - 1) * segmentBytes : 0;
+    long usableBytes = (spareSegments - 1) * segmentBytes;
     evacuationBytes = Math.min(Math.min(neededBytes, costs.evacuationBytes()), usableBytes);
     shrinkingBytes = Math.min(evacuationBytes + costs.largestBaseBytes(), usableBytes);
     checkForRoom();
@@ -156,14 +153,9 @@ final class SegmentAllocator {
     return evacuationBytes;
   }
 
-  /** Returns whether the disk format has a {@link FrameList}. */
-  boolean mayListFrames() {
-    return mayEvacuate.getAsBoolean();
-  }
-
   /** Returns whether evacuating all segments in turn is sure to gain room. */
   boolean wouldEvacuationGain() {
-    return mayEvacuate.getAsBoolean() && (reached - oldest) * segmentBytes > allMovesBytes;
+    return (reached - oldest) * segmentBytes > allMovesBytes;
   }
 
   /**

@@ -14,7 +14,6 @@ import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;
 import tessera.base.ActiveFormat;
 import tessera.base.Build;
-import tessera.base.Formats;
 import tessera.base.Metrics;
 import tessera.log.LogRecovery.Recovered;
 import tessera.runtime.Clock;
@@ -67,15 +66,8 @@ public final class SegmentedLog implements Log {
             inOrder,
             pins,
             () -> new MoveCosts(tail.segmentBytes(), settings.batchBytes(), disk.writeUnitBytes()));
-    segments =
-        new SegmentAllocator(
-            disk,
-            tail,
-            settings,
-            survey,
-            () -> format() >= Formats.MOVED_FRAMES,
-            this::wakeReclaimer,
-            clock);
+    segments = new SegmentAllocator(disk, tail, settings, survey, this::wakeReclaimer, clock);
+
     writer =
         new GroupCommitWriter(
             disk,

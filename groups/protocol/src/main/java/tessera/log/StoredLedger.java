@@ -314,7 +314,7 @@ final class StoredLedger implements Ledger {
 
   @Override
   public boolean repeatBase() {
-    if (!needsCheckpointToMove() || !segments.mayListFrames() || contents.isListed()) {
+    if (!needsCheckpointToMove() || contents.isListed()) {
       return true;
     }
     if (!writer.reserve(contents.frames() * FrameReferences.USUAL_BYTES)) {

@@ -459,27 +459,47 @@ final class HandshakeTest {
     assertThat(b.metric("datagrams_dropped_incompatible_total")).isEqualTo(2);
   }
 
+  @Test
+  void anEmptyServerStopsInsteadOfJoiningAClusterOfFormat11() {
+    b.useFormat(Formats.OLDEST_WRITTEN);
+    Formats.Range unfinalized = Formats.wireOf(11, 12);
+    var echo = new Hello.Echo(b.member.incarnation(), 0, 0);
+    a.paused = true;
+
+    b.links.onDatagram(a.address, helloOfA(unfinalized, 99, echo));
+    assertThat(b.stops).isEmpty();
+    network.runMillis(5_001);
+    b.links.onDatagram(a.address, helloOfA(unfinalized, 99, echo));
+
+    assertThat(b.stops).singleElement().asString().contains("has format 11", "finalize");
+    assertThat(b.sessions).isEmpty();
+  }
+
+  private byte[] helloOfA(Formats.Range versions, long cluster, Hello.Echo echo) {
+    var hello =
+        new Hello(
+            versions,
+            a.member,
+            a.address,
+            cluster,
+            7,
+            0,
+            echo,
+            false,
+            Hello.Refusal.NONE,
+            0,
+            NameRegistry.Holder.UNKNOWN,
+            Claim.NONE,
+            ClusterFacts.NONE);
+    return new KeyDerivation(SECRET).sign(hello.toDatagram());
+  }
+
   /** Performs both steps of a's side of a handshake, and returns b's last hello. */
   private Hello greetAs(Formats.Range versions) {
     a.paused = true;
     Hello.Echo echo = Hello.Echo.NONE;
     for (int step = 0; ; step++) {
-      var hello =
-          new Hello(
-              versions,
-              a.member,
-              a.address,
-              0,
-              7,
-              0,
-              echo,
-              false,
-              Hello.Refusal.NONE,
-              0,
-              NameRegistry.Holder.UNKNOWN,
-              Claim.NONE,
-              ClusterFacts.NONE);
-      b.links.onDatagram(a.address, new KeyDerivation(SECRET).sign(hello.toDatagram()));
+      b.links.onDatagram(a.address, helloOfA(versions, 0, echo));
       Hello answer = Hello.read(network.sent.get(network.sent.size() - 1).bytes());
       if (step == 1) {
         return answer;

@@ -37,6 +37,7 @@ public final class TestServer {
   public final Metrics metrics = new Metrics();
   public final DatagramLinks links;
   public final List<Member> sessions = new ArrayList<>();
+  final List<String> stops = new ArrayList<>();
   public final List<Received> received = new ArrayList<>();
   public long wallOffsetMillis;
   public boolean paused;
@@ -80,7 +81,7 @@ public final class TestServer {
   }
 
   void useFormat(int number) {
-    var format = new ActiveFormat(Build.named("test"), why -> {});
+    var format = new ActiveFormat(Build.named("test"), stops::add);
     format.raiseTo(number);
     links.useFormat(format);
   }

@@ -28,7 +28,6 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import tessera.app.App;
-import tessera.base.Formats;
 import tessera.guard.GuardedApp;
 import tessera.server.runtime.StartupException;
 
@@ -86,8 +85,8 @@ public final class AppJar {
   /**
    * Returns the jar's apps in each version that a board can have, with that of new boards last.
    *
-   * <p>Boards from before {@link Formats#JAR_RESOURCES} ran on a loader that found no resource by
-   * its URL. They keep that loader, because their logs could give other states if it found any.
+   * <p>Boards from before format 12 ran on a loader that found no resource by its URL. They keep
+   * that loader, because their logs could give other states if it found any.
    */
   List<GuardedApp> loadVersions() {
     if (entries.keySet().stream().allMatch(it -> it.endsWith(".class") || it.equals(SERVICES))) {

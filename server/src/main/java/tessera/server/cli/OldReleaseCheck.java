@@ -12,15 +12,16 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 import tessera.base.Address;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.link.VersionProbe;
 import tessera.runtime.Network;
 import tessera.server.runtime.StartupException;
 
 /**
- * Keeps a server from converting a folder of format 10 or earlier while its seeds still run the
- * release that wrote it. The server could not join them, and that release could not open the folder
- * again.
+ * Keeps a server from converting a folder of format 11 or earlier while its peers still work in
+ * such a format. Their release might not open the folder again, and they would stop when they met
+ * this server.
  */
 record OldReleaseCheck(ServerId self, Address advertised, List<Address> seeds, VersionProbe probe) {
   private static final int ROUNDS = 4;
@@ -36,8 +37,10 @@ record OldReleaseCheck(ServerId self, Address advertised, List<Address> seeds, V
         if (outdated.isPresent()) {
           throw new StartupException(
               outdated.get()
-                  + " runs a release that cannot share a cluster with this one, so this upgrade needs"
-                  + " all servers stopped first. The data folder is unchanged");
+                  + " works in a format before "
+                  + Formats.OLDEST_WRITTEN
+                  + ", so this upgrade needs all servers stopped first."
+                  + " For one without downtime, upgrade to 7e778559 and finalize. The data folder is unchanged");
         }
       }
     } catch (IOException e) {
@@ -46,10 +49,12 @@ record OldReleaseCheck(ServerId self, Address advertised, List<Address> seeds, V
   }
 
   private void greet(Address seed, DatagramSocket socket) {
-    byte[] hello = probe.greeting(self, advertised);
+
     try {
       for (InetAddress host : InetAddress.getAllByName(seed.host())) {
-        socket.send(new DatagramPacket(hello, hello.length, host, seed.port()));
+        for (byte[] hello : probe.greetings(self, advertised)) {
+          socket.send(new DatagramPacket(hello, hello.length, host, seed.port()));
+        }
       }
     } catch (IOException e) {
       LoggerFactory.getLogger("Server").debug("Cannot greet the seed {}", seed, e);

@@ -196,7 +196,7 @@ final class RestoreCommand implements Callable<Integer> {
     if (summary.unpinned() > 0) {
       lines.add(summary.unpinned() + " were pinned on other servers, and are not pinned now.");
     }
-    long unretained = manifest.boardsWithoutRetention() + summary.unretained().size();
+    long unretained = manifest.boardsWithoutRetention();
     if (unretained > 0) {
       lines.add(
           unretained

@@ -187,9 +187,9 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** Whether a server has used the folder, but none that recorded its format. */
-  public boolean lacksFormat() {
-    return storedFormat() == 0 && Files.exists(path.resolve("owner"));
+  /** Whether a server has used the folder, but none in a format that this build writes. */
+  public boolean hasOldFormat() {
+    return storedFormat() < Formats.OLDEST_WRITTEN && Files.exists(path.resolve("owner"));
   }
 
   /**

@@ -42,13 +42,13 @@ final class BackupRoutingTest {
   }
 
   @Test
-  void aCommandThatCannotRestoreKeptCopiesIsRecognized() throws Exception {
-    server.admin().send("POST", "/v1/archival?cluster=c1", "\0\0");
-    ask("c1", Map.of(), new BackupRequest.ListBoards(""));
+  void aCommandThatCannotRestoreKeptCopiesGetsNoList() throws Exception {
+    assertThat(server.admin().send("POST", "/v1/archival?cluster=c1", "\0\0").toString())
+        .contains("too old");
+    assertThat(server.requests).isEmpty();
 
-    assertThat(server.requests)
-        .containsExactly(
-            new BackupRequest.ListBoards("", false, true), new BackupRequest.ListBoards(""));
+    ask("c1", Map.of(), new BackupRequest.ListBoards(""));
+    assertThat(server.requests).hasSize(1);
   }
 
   @Test

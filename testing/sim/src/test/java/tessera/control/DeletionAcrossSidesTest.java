@@ -18,9 +18,6 @@ import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.fence.Adoptee;
 import tessera.sim.fleet.FleetLayout;
-import tessera.sim.fleet.SimulatedFleet;
-import tessera.sim.world.SimulatedBuilds;
-import tessera.sim.world.World;
 
 /** Tests that a deletion ends only the era that it has sealed. */
 final class DeletionAcrossSidesTest extends TwoDirectoriesScenario {
@@ -81,23 +78,6 @@ final class DeletionAcrossSidesTest extends TwoDirectoriesScenario {
     order(new Command.Delete("north"), A);
 
     assertNorthOutlivesTheAdoptionOfAAndB();
-  }
-
-  @Test
-  void aWorkingBoardOutlivesAnotherSidesDeletionBeforeTheUpgradeIsFinalized() {
-    var world = new World(1, null);
-    world.builds().startFrom(SimulatedBuilds.OLDEST);
-    fleet = SimulatedFleet.unchecked(world, FleetLayout.of(5));
-    fleet.expectRivalOrders();
-    fleet.foundCluster();
-    fleet.createBoard("north", C, D, E);
-    confirm("before", C);
-    cutOff(List.of(A, B));
-    order(new Command.AcceptLoss(List.of(C, D, E), "north", true), A);
-    order(new Command.Delete("north"), A);
-
-    assertNorthOutlivesTheAdoptionOfAAndB();
-    assertThat(fleet.server(C).directory().format()).isEqualTo(11);
   }
 
   @Test

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
-import tessera.api.BackupRequest;
 import tessera.api.BoardSpec;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
@@ -35,10 +34,7 @@ import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
-import tessera.sim.world.SimulatedBuilds;
-import tessera.sim.world.World;
 
 /** Tests that a kept copy is in backups, stays listed, and keeps history that its board lacks. */
 final class KeptCopySafetyTest extends TwoDirectoriesScenario {
@@ -67,27 +63,6 @@ final class KeptCopySafetyTest extends TwoDirectoriesScenario {
     fleet.restart(D);
     fleet.runUntil(() -> !taken.isEmpty());
     assertThat(taken.get(0).manifest().boards()).hasSize(2);
-  }
-
-  @Test
-  void anOldCommandGetsNoCopyWhileTheClusterMayGoBackToItsRelease() {
-    var world = new World(1, null);
-    world.builds().startFrom(SimulatedBuilds.OLDEST);
-    fleet = SimulatedFleet.unchecked(world, FleetLayout.of(6));
-    fleet.expectRivalOrders();
-    fleet.foundCluster();
-    makeCopyOnD();
-    fleet.servers().forEach(server -> server.install(SimulatedBuilds.THIS));
-    fleet.serverIds().forEach(fleet::restart);
-    fleet.runFor(AGES);
-    assertThat(status(A).keptCopies()).hasSize(2);
-    var old = new BackupRequest.ListBoards("", false, true);
-
-    assertThat(((Answer.Listing) ask(new BackupRequest.ListBoards(""), A)).boards()).hasSize(3);
-    assertThat(((Answer.Listing) ask(old, A)).boards()).hasSize(1);
-    world.builds().onNextFormatWanted();
-    order(new Command.FinalizeUpgrade(), A);
-    assertThat(((Answer.Listing) ask(old, A)).boards()).hasSize(3);
   }
 
   @Test

@@ -49,7 +49,7 @@ abstract class GroupScenario {
 
   /** Works like {@link #begin}, in the format of the latest release. */
   void beginOnRelease(FleetLayout layout) {
-    begin(SimulatedFleet.ofOldestFormat(SEED, layout), layout);
+    begin(SimulatedFleet.ofRelease(SEED, layout), layout);
   }
 
   private void begin(SimulatedFleet started, FleetLayout layout) {

@@ -18,7 +18,6 @@ import static tessera.sim.world.SimulatedBootMark.FIRST_PLACE;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -164,28 +163,6 @@ class InheritedProofTest extends GroupScenario {
     network.partition(List.of(D));
     assertStuck(E, F);
     recover();
-  }
-
-  /** In format 11 that process may have heard the keeper, and so may have been vouched for. */
-  @Test
-  void aDepositIsSpentOnAProcessThatTheKeeperHasOnlyGreeted() {
-    beginOnRelease(THREE);
-    lose(F);
-    var links = fleet.server(D).node(0).stack().links();
-    var depositor = links.sessionWith(E);
-    stop(E, Stop.TERMINATE_AND_REBOOT);
-    SimulatedFolder.Image left = fleet.server(E).image();
-    fleet.restart(E);
-    fleet.runUntil(() -> !Objects.equals(links.sessionWith(E), depositor));
-
-    network.partition(List.of(E));
-    fleet.runFor(MOMENT);
-    fleet.server(E).restoreDisk(left);
-    network.heal();
-    fleet.restart(E);
-
-    fleet.runFor(AGES);
-    assertThat(count(E, PROOFS_INHERITED)).isZero();
   }
 
   /** The heir could come back beside the keeper, and lose what the copy has confirmed. */

@@ -407,19 +407,6 @@ final class SetAsideCopiesTest {
   }
 
   @Test
-  void soDoesOneOfFormat11OnceTheUpgradeIsFinalized() {
-    IntStream.rangeClosed(1, 3).forEach(this::writeReplica);
-    IntStream.rangeClosed(1, 3).forEach(this::setAside);
-    rig.runFor(SECONDS.toNanos(1));
-    restart();
-    rig.runFor(SECONDS.toNanos(5));
-
-    rig = rig.inNewestFormat();
-
-    assertTheLastCopyOutlivesASector();
-  }
-
-  @Test
   void soDoesOneWhoseServerStoppedJustAfterSettingItAside() {
     setAsideInACrowd();
     rig.sync();

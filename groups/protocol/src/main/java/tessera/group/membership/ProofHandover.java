@@ -6,14 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
-import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.group.message.LogTrust;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.ProofClaim;
-import tessera.group.message.ProofMessage;
-import tessera.group.message.ProofMessage.Step;
-import tessera.group.message.Standing;
 import tessera.group.peer.GroupPeer;
 import tessera.group.peer.GroupPeers;
 import tessera.group.schedule.GroupResources;
@@ -115,8 +111,9 @@ public final class ProofHandover {
    */
   public boolean prepareToStop() {
     if (hardState.mayDeposit() && peers.needsOwnProof()) {
+      // A keeper that stops takes the proof with it, whereas the boot mark might have kept it.
       provenPeers().stream()
-          .filter(peer -> !mayBeStopping(peer))
+          .filter(peer -> !peer.isStopping())
           .min(Comparator.comparing(GroupPeer::isSlow))
           .ifPresent(this::deposit);
     }
@@ -124,11 +121,6 @@ public final class ProofHandover {
       return !isDepositing;
     }
     return !hasKeeperThat(ProofHandover::canAnswer) && !isAboutToInherit();
-  }
-
-  /** A keeper that stops takes the proof with it, whereas the boot mark might have kept it. */
-  private boolean mayBeStopping(GroupPeer peer) {
-    return peers.format() >= Formats.CLAIMED_PROOFS ? peer.isStopping() : peer.isSlow();
   }
 
   private boolean isAboutToInherit() {
@@ -149,35 +141,19 @@ public final class ProofHandover {
     long depositor = peers.identity().incarnation();
     Log log = resources.log();
     isDepositing = true;
-    if (log.format() >= Formats.CLAIMED_PROOFS) {
-      long process = requireNonNull(keeper.incarnation()).incarnation();
-      var reserved = new Deposit(depositor, keeper.server(), process, resources.lineage().id());
-      hardState.leave(reserved);
-      log.afterSync(
-          () -> {
-            if (!peers.self().isClosed()) { // An erased replica must not write its state again.
-              hardState.leave(reserved.released());
-            }
-            log.afterSync(() -> isDepositing = false);
-          });
-    } else {
-      hardState.leave(new Deposit(depositor, keeper.server(), 0, Deposit.ANYONE));
-      log.afterSync(() -> keeper.send(new ProofMessage(Step.DEPOSIT, depositor)));
-    }
-    resources.counters().proofsDeposited.increment();
-  }
 
-  public void onMessage(GroupPeer from, ProofMessage message) {
-    switch (message.step()) {
-      case DEPOSIT -> {
-        from.setDepositor(message.depositor());
-        from.send(new ProofMessage(Step.RECEIPT, message.depositor()));
-      }
-      case RECEIPT -> isDepositing = false;
-      case RETURN ->
-          hardState.onHeirNamed(
-              message.depositor(), resources.lineage().id(), resources.lineage().place());
-    }
+    long process = requireNonNull(keeper.incarnation()).incarnation();
+    var reserved = new Deposit(depositor, keeper.server(), process, resources.lineage().id());
+    hardState.leave(reserved);
+    log.afterSync(
+        () -> {
+          if (!peers.self().isClosed()) { // An erased replica must not write its state again.
+            hardState.leave(reserved.released());
+          }
+          log.afterSync(() -> isDepositing = false);
+        });
+
+    resources.counters().proofsDeposited.increment();
   }
 
   /**
@@ -191,10 +167,7 @@ public final class ProofHandover {
     if (mayStillBeGiven || hasOldDisk()) {
       return false;
     }
-    long passed = passedNumber();
-    // The earlier format can only excuse all admissions or none.
-    long allOrNone = passed == 0 ? Standing.NOT_VOUCHED : Standing.UNDATED;
-    hardState.vouch(resources.log().format() >= Formats.DATED_VOUCH ? passed : allOrNone);
+    hardState.vouch(passedNumber());
     resources.counters().vouched.increment();
     return true;
   }

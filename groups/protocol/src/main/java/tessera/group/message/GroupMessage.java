@@ -17,7 +17,6 @@ public sealed interface GroupMessage
         MemberStatus.Query,
         MemberStatus.Update,
         EraMessage,
-        ProofMessage,
         ProofClaim,
         ViewChangeMessage,
         OrderingMessage,
@@ -46,7 +45,8 @@ public sealed interface GroupMessage
       case MemberStatus.Update.TAG -> MemberStatus.Update.read(in);
       case EraMessage.Frozen.TAG -> new EraMessage.Frozen(Roster.read(in));
       case EraMessage.Release.TAG -> new EraMessage.Release(Roster.read(in));
-      case ProofMessage.TAG -> ProofMessage.read(in);
+
+      // Tag 27 carried the proofs of format 11.
       case ProofClaim.TAG -> ProofClaim.read(in);
       case MemberStatus.Query.TAG -> new MemberStatus.Query();
       case ViewChangeMessage.Propose.TAG ->

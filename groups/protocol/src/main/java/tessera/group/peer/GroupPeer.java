@@ -15,7 +15,6 @@ import tessera.group.api.Roster;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.ProofClaim;
-import tessera.group.message.ProofMessage;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.schedule.StepTrigger;
@@ -66,9 +65,6 @@ public final class GroupPeer implements Links.Source {
   private boolean isHeard;
   private boolean isEstranged;
 
-  /** The peer's process whose proof this replica keeps, or 0. */
-  private long depositor;
-
   /** The latest proposal that gave up waiting for that process. */
   private long unansweredProposal = Long.MAX_VALUE;
 
@@ -84,7 +80,7 @@ public final class GroupPeer implements Links.Source {
   private boolean isStatusPending;
   private boolean isQueryPending;
   private @Nullable ViewChangeMessage change;
-  private @Nullable GroupMessage proof;
+  private @Nullable ProofClaim proof;
   private @Nullable StateTransferMessage request;
   private @Nullable StateTransferMessage refusal;
 
@@ -261,7 +257,7 @@ public final class GroupPeer implements Links.Source {
     isHeard = false;
     change = null;
     proof = null;
-    returnProof();
+
     request = null;
     refusal = null;
     dropDonation();
@@ -329,29 +325,9 @@ public final class GroupPeer implements Links.Source {
     post();
   }
 
-  public void send(ProofMessage message) {
-    proof = message;
-    post();
-  }
-
   public void send(ProofClaim message) {
     proof = message;
     post();
-  }
-
-  /**
-   * Keeps a proof of format 11 until the first session with another process of the peer's server.
-   */
-  public void setDepositor(long incarnation) {
-    depositor = incarnation;
-  }
-
-  /** Whoever has heard this replica can thus be sure that no later process gets the proof. */
-  private void returnProof() {
-    if (depositor != 0 && depositor != requireNonNull(incarnation()).incarnation()) {
-      proof = new ProofMessage(ProofMessage.Step.RETURN, depositor);
-      depositor = 0;
-    }
   }
 
   public void request(StateTransferMessage.Fetch fetch) {

@@ -7,9 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -47,20 +45,13 @@ public final class NeighbourTable {
   private final Set<Neighbour> dozedOver = new LinkedHashSet<>();
   private final Clock.Timer alarm;
   private final int manyGroups;
-  private final IntSupplier format;
   private final Clock clock;
   private @Nullable Neighbour lastFound;
   private NameRegistry registry = NameRegistry.NONE;
   private @Nullable GroupId registryKeeper;
 
-  public NeighbourTable(
-      Member self,
-      Links links,
-      Liveness liveness,
-      int manyGroups,
-      IntSupplier format,
-      Clock clock) {
-    this.format = format;
+  public NeighbourTable(Member self, Links links, Liveness liveness, int manyGroups, Clock clock) {
+
     this.clock = clock;
     this.manyGroups = manyGroups;
     this.alarm = clock.timer(this::rouse);
@@ -86,10 +77,6 @@ public final class NeighbourTable {
 
   Member self() {
     return self;
-  }
-
-  int format() {
-    return format.getAsInt();
   }
 
   public Neighbour of(ServerId server) {
@@ -282,9 +269,7 @@ public final class NeighbourTable {
 
     /** Asks this lane's host about it, until the lane is alive or shares no group with this one. */
     void inquire() {
-      if (inquiry == null
-          && verdict != Liveness.Verdict.ALIVE
-          && format.getAsInt() >= Formats.MISSING_LANES) {
+      if (inquiry == null && verdict != Liveness.Verdict.ALIVE) {
         inquiry = new LaneInquiry(server, links, clock, () -> peers.forEach(GroupPeer::onJudged));
       }
     }

@@ -9,7 +9,6 @@ import tessera.group.message.EraMessage;
 import tessera.group.message.GroupMessage;
 import tessera.group.message.MemberStatus;
 import tessera.group.message.ProofClaim;
-import tessera.group.message.ProofMessage;
 import tessera.group.message.StateTransferMessage;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.peer.GroupPeer;
@@ -76,8 +75,7 @@ record MessageDispatcher(
       from.queueFullStatus();
     } else if (message instanceof ViewChangeMessage change) {
       membership.onChangeMessage(from, change);
-    } else if (message instanceof ProofMessage proof) {
-      membership.handover().onMessage(from, proof);
+
     } else if (message instanceof ProofClaim claim) {
       membership.handover().onClaim(from, claim);
     } else if (message instanceof StateTransferMessage.Fetch fetch) {

@@ -11,8 +11,8 @@ import tessera.base.ServerId;
  * its heir is.
  *
  * @param depositor the incarnation of the process that stopped
- * @param keeperProcess the incarnation of the keeper that answers claims. Format 11 has 0, and its
- *     keeper returns the proof unasked
+ * @param keeperProcess the incarnation of the keeper that answers claims. A log of format 11 has 0,
+ *     which no keeper answers
  * @param reservedFor the only lineage that may use this record, or {@link #ANYONE}
  */
 public record Deposit(long depositor, ServerId keeper, long keeperProcess, long reservedFor) {

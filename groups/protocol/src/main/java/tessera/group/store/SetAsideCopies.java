@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
-import tessera.base.Formats;
 import tessera.base.Metrics;
 import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
@@ -302,9 +301,7 @@ public final class SetAsideCopies {
   private void repeatDescriptions() {
     for (int i = 0; i < REPEATS_PER_STEP && !exposed.isEmpty(); i++) {
       int number = exposed.nextSetBit(0);
-      if (log.format() < Formats.MOVED_FRAMES
-          || !log.hasRoom()
-          || !SetAsideCopy.ledgerOf(number, log).repeatBase()) {
+      if (!log.hasRoom() || !SetAsideCopy.ledgerOf(number, log).repeatBase()) {
         repeatTimer.setAfter(REPEAT_RETRY_NANOS);
         return;
       }

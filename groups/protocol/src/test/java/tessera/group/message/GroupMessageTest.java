@@ -43,7 +43,6 @@ final class GroupMessageTest {
       List.of(
           new MemberStatus.Query(),
           new EraMessage.Frozen(ISSUED),
-          new ProofMessage(ProofMessage.Step.RETURN, 77),
           new ProofClaim(true, 77, 78, -79),
           new EraMessage.Release(ISSUED.ratified()),
           new MemberStatus(

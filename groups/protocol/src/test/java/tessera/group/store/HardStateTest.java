@@ -33,23 +33,22 @@ class HardStateTest {
   }
 
   @Test
-  void aCloneIsToldFromItsOriginalOnceThePlaceIsLoggedInFormat12() {
-    assertThat(isElsewhereAfterAReboot(12, BootMark.forgetful(100, 5))).isFalse();
-    assertThat(isElsewhereAfterAReboot(12, BootMark.forgetful(200, 5))).isTrue();
+  void aCloneIsToldFromItsOriginal() {
+    assertThat(isElsewhereAfterAReboot(100, BootMark.forgetful(100, 5))).isFalse();
+    assertThat(isElsewhereAfterAReboot(100, BootMark.forgetful(200, 5))).isTrue();
   }
 
   @Test
-  void aPlaceOfFormat11IsKnownToThisBuildAndToTheEarlierOne() {
-    assertThat(isElsewhereAfterAReboot(11, BootMark.forgetful(100, 5))).isFalse();
-    assertThat(isElsewhereAfterAReboot(11, BootMark.forgetful(5, 5))).isFalse();
+  void aPlaceOfFormat11IsStillKnown() {
+    assertThat(isElsewhereAfterAReboot(5, BootMark.forgetful(100, 5))).isFalse();
   }
 
-  private static boolean isElsewhereAfterAReboot(int format, BootMark reader) {
-    var written = new ProofCustody(new Lineage(1, BootMark.forgetful(100, 5), () -> format, false));
+  private static boolean isElsewhereAfterAReboot(long place, BootMark reader) {
+    var written = new ProofCustody(new Lineage(1, BootMark.forgetful(place, 5), false));
     written.take();
     var out = new Encoder();
     written.write(out, true);
-    var read = new ProofCustody(new Lineage(2, reader, () -> 12, false));
+    var read = new ProofCustody(new Lineage(2, reader, false));
     read.read(new Decoder(out.toBytes()), written.format());
     return read.isElsewhere();
   }

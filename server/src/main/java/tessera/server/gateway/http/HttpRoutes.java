@@ -506,12 +506,7 @@ public final class HttpRoutes {
       RequestValidator bearer = bearer();
       bearer.requireBackupRight();
       ClientRequest message = message();
-      BackupRequest asked = CommandParser.archival(call.body());
-      BackupRequest request =
-          asked instanceof BackupRequest.ListBoards list
-              ? new BackupRequest.ListBoards(
-                  list.after(), list.isOfRetired(), !query.containsKey("copies"))
-              : asked;
+      BackupRequest request = CommandParser.archival(call.body());
       changesNothing =
           request instanceof BackupRequest.ListBoards
               || request instanceof BackupRequest.ListServers
@@ -523,7 +518,9 @@ public final class HttpRoutes {
       }
       Function<Reply, FullHttpResponse> show =
           reply -> HttpResponses.encoded(request, forCommand(reply.answer()));
-      if (request instanceof BackupRequest.Mark && !query.containsKey("cluster")) {
+      // Commands before 7e778559 would misread a mark, and could not restore a kept copy.
+      if ((request instanceof BackupRequest.Mark && !query.containsKey("cluster"))
+          || (request instanceof BackupRequest.ListBoards && !query.containsKey("copies"))) {
         respond(HttpResponses.encoded(request, BackupRequest.Mark.COMMAND_TOO_OLD));
       } else {
         inNamedCluster(show, () -> administer(bearer, request, message, show));

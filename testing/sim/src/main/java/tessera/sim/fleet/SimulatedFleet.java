@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
-import tessera.base.Build;
 import tessera.base.ServerId;
 import tessera.sim.check.Promises;
 import tessera.sim.check.ReferenceHistory;
@@ -81,17 +80,9 @@ public final class SimulatedFleet {
 
   /** Starts a fleet in the latest release's format, which the newer build can be installed on. */
   public static SimulatedFleet ofRelease(long seed, FleetLayout layout) {
-    return ofBuild(SimulatedBuilds.RELEASED, seed, layout);
-  }
 
-  /** Starts a fleet in the oldest format that this build can write. */
-  public static SimulatedFleet ofOldestFormat(long seed, FleetLayout layout) {
-    return ofBuild(SimulatedBuilds.OLDEST, seed, layout);
-  }
-
-  private static SimulatedFleet ofBuild(Build earlier, long seed, FleetLayout layout) {
     World world = worldOf(seed);
-    world.builds().startFrom(earlier);
+    world.builds().startFrom(SimulatedBuilds.RELEASED);
     return new SimulatedFleet(world, layout);
   }
 

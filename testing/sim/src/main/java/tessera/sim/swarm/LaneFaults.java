@@ -1,11 +1,5 @@
 package tessera.sim.swarm;
 
-import java.time.Duration;
-import java.util.List;
-import tessera.base.Formats;
-import tessera.group.api.Group;
-import tessera.sim.fleet.SimulatedBoard;
-import tessera.sim.world.ObservedReplica;
 import tessera.sim.world.SimulatedDisk;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
@@ -13,9 +7,6 @@ import tessera.sim.world.SimulatedServer;
 /** Faults that change a server's lanes, or that strike only one lane's part of its folder. */
 final class LaneFaults {
   static final int MOST_LANES = 3;
-
-  /** Long enough for every server to have started, and for a view change that can succeed. */
-  private static final Duration GRACE = Duration.ofSeconds(4);
 
   private LaneFaults() {}
 
@@ -86,34 +77,5 @@ final class LaneFaults {
   private static int anyLane(FaultContext context, SimulatedServer server) {
     int lanes = server.folder().lanes();
     return lanes == 1 ? 0 : context.random.between(0, lanes - 1);
-  }
-
-  /**
-   * Plays the operator once all faults have ended. In format 11, a lane that is gone is like a
-   * server that never returns, so its board may wait if another member has restarted before the
-   * repair. The remedy is to start the server with its former number of lanes. Any other board must
-   * repair itself.
-   */
-  static void attend(FaultContext context) {
-    List<SimulatedServer> shrunk =
-        context.fleet.servers().stream().filter(server -> server.folder().hasShrunk()).toList();
-    if (!shrunk.isEmpty()) {
-      context.fleet.runFor(GRACE);
-    }
-    for (SimulatedServer server : shrunk) {
-      if (server.metric("format") < Formats.MISSING_LANES
-          && context.groups().stream().anyMatch(board -> waitsForGoneLane(board, server))) {
-        server.folder().growTo(server.folder().mostLanes());
-        context.fleet.restart(server.id());
-      }
-    }
-  }
-
-  private static boolean waitsForGoneLane(SimulatedBoard board, SimulatedServer server) {
-    List<Group> replicas = board.replicas().stream().map(ObservedReplica::group).toList();
-    return replicas.stream().noneMatch(replica -> replica.status() == Group.Status.MEMBER)
-        && replicas.stream()
-            .flatMap(replica -> replica.waitingFor().stream())
-            .anyMatch(lane -> lane.sameHost(server.id()) && lane.lane() >= server.folder().lanes());
   }
 }

@@ -50,7 +50,7 @@ final class Nemesis {
    * known.
    */
   void finishOrders() {
-    LaneFaults.attend(context);
+
     var supplanted = new SupplantedLogs(context);
     supplanted.attend();
     MajorityLossFault.rescueTheHalfEmpty(context);

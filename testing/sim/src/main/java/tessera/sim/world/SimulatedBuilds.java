@@ -4,7 +4,6 @@ import static tessera.sim.check.Violation.require;
 
 import java.util.Map;
 import tessera.base.Build;
-import tessera.base.Formats;
 import tessera.base.ServerId;
 
 /**
@@ -18,9 +17,6 @@ public final class SimulatedBuilds {
 
   /** This code, limited to the format of the latest release. */
   public static final Build RELEASED = new Build("released", 12);
-
-  /** This code, limited to the oldest format that it can write. */
-  public static final Build OLDEST = new Build("oldest", Formats.OLDEST_WRITTEN);
 
   private Build older = THIS;
   private Build newer = NEXT;
