@@ -1,5 +1,6 @@
 package tessera;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
@@ -17,14 +18,20 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.group.replica.ReplicaManager;
 import tessera.group.store.SetAsideCopies;
 import tessera.group.store.SetAsideCursor;
@@ -36,6 +43,17 @@ class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("tessera");
+
+  /** It builds present types for the packages that call it, so it has no place among the layers. */
+  private static final String MIGRATION = "tessera.migration";
+
+  /** Finds a test of a format against a number below 12, or a name with such a number. */
+  private static final Pattern OLD_FORMAT =
+      Pattern.compile("(?i)format(\\(\\))?( ?[<>=!]=? ?|_?)([6-9]|1[01])(?!\\d)");
+
+  /** A view of the unreleased format 8 must keep its mark until a board refuses it. */
+  private static final Pattern EXCUSED =
+      Pattern.compile("^\\s*(/?\\*|//).*|//.*|\".*\"|isOfFormat8|BEGINS_ERA_IN_FORMAT_8");
 
   private static final ArchRule NO_CLOCKS =
       noCallsTo(
@@ -108,7 +126,12 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    slices().matching("tessera.(**)").should().beFreeOfCycles().check(CORE);
+    slices()
+        .matching("tessera.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(resideInAnyPackage(MIGRATION), alwaysTrue())
+        .check(CORE);
   }
 
   /** Above all, the group layer knows nothing of boards, applications or clients. */
@@ -138,7 +161,7 @@ class ArchitectureTest {
   })
   void aLayerUsesOnlyWhatIsListedForIt(String layer, String allowed) {
     String[] packages =
-        Arrays.stream((layer + " " + allowed).split(" "))
+        Arrays.stream((layer + " migration " + allowed).split(" "))
             .map(name -> "tessera." + name + "..")
             .toArray(String[]::new);
     noClasses()
@@ -149,6 +172,33 @@ class ArchitectureTest {
             resideInAnyPackage("tessera..")
                 .and(describe("are not in " + allowed, resideInAnyPackage(packages).negate())))
         .check(CORE);
+  }
+
+  /** This reads the sources, since the compiler leaves no trace of a constant. */
+  @ParameterizedTest
+  @ValueSource(strings = {"src/main/java", "../groups/protocol/src/main/java"})
+  void onlyTheMigrationPackagesTellFormatsBelow12Apart(String sources) throws IOException {
+    try (Stream<Path> files = Files.walk(Path.of(sources))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (!file.getParent().endsWith("migration")) {
+          assertThat(Files.readAllLines(file))
+              .as("%s", file)
+              .noneMatch(ArchitectureTest::namesAnOldFormat);
+        }
+      }
+    }
+  }
+
+  @Test
+  void theRuleOnFormatsCatchesAnOffender() {
+    assertThat(List.of("if (format >= 11) {", "x.format() == 6", "isFormat6()", "OF_FORMAT_7"))
+        .allMatch(ArchitectureTest::namesAnOldFormat);
+    assertThat(List.of("format >= Formats.ERA_IDS", "a(); // Format7 lacks it."))
+        .noneMatch(ArchitectureTest::namesAnOldFormat);
+  }
+
+  private static boolean namesAnOldFormat(String line) {
+    return OLD_FORMAT.matcher(EXCUSED.matcher(line).replaceAll("")).find();
   }
 
   @Test

@@ -268,9 +268,9 @@ public sealed interface MultiBoardStep extends Request {
 
     @Override
     public void write(Encoder out) {
-      boolean isOfFormat10 = fingerprint == Fingerprint.NONE;
-      id.write(out.number(isOfFormat10 ? 7 : 14).string(board));
-      if (!isOfFormat10) {
+      boolean fitsShortForm = fingerprint == Fingerprint.NONE;
+      id.write(out.number(fitsShortForm ? 7 : 14).string(board));
+      if (!fitsShortForm) {
         out.fixed64(fingerprint);
       }
     }
@@ -378,10 +378,10 @@ public sealed interface MultiBoardStep extends Request {
 
     @Override
     public void write(Encoder out) {
-      boolean isOfFormat10 = eras.equals(Eras.FIRST) && fingerprint == Fingerprint.NONE;
-      id.write(out.number(isOfFormat10 ? 4 : 12).string(board));
+      boolean fitsShortForm = eras.equals(Eras.FIRST) && fingerprint == Fingerprint.NONE;
+      id.write(out.number(fitsShortForm ? 4 : 12).string(board));
       out.number(atMillis).string(voter).number(vote).number(seq).number(patientInView);
-      if (!isOfFormat10) {
+      if (!fitsShortForm) {
         eras.write(out);
         out.fixed64(fingerprint);
       }

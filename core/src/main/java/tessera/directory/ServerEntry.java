@@ -5,9 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Address;
 import tessera.base.Build;
-import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.base.migration.TrailingFields;
 
 /**
  * A server, as its latest start registered it.
@@ -47,7 +47,7 @@ public record ServerEntry(
 
   /** Returns the newest format of the server's build. */
   public int newestFormat() {
-    return build == null ? Formats.LAST_UNVERSIONED : build.format();
+    return build == null ? TrailingFields.FORMAT : build.format();
   }
 
   public int laneCount() {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
+import tessera.base.migration.Mandate;
 import tessera.directory.DirectoryChange.Report;
-import tessera.group.api.Mandate;
 import tessera.group.api.Roster;
 
 /** In disk format 10, the directory plans a survivor's regrowth, and then the other side wins. */

@@ -16,7 +16,7 @@ import tessera.board.machine.EditPart;
  * the edit's {@code seq}, because an accepted loss can change both. Its layout suits {@link
  * tessera.archive.Columns}. An entry with a {@link Base} has that between its hash and its head.
  */
-final class ArchivedEdit {
+public final class ArchivedEdit {
   /** The most that an entry takes beside its operations, unless it has unusually long names. */
   private static final int ENVELOPE_BYTES = 128;
 
@@ -48,12 +48,12 @@ final class ArchivedEdit {
     return out.raw(part.opsJson(), 0, part.opsJson().length);
   }
 
-  static Entry toEntry(long ordinal, long millis, StateHash hash, long view, EditPart part) {
+  public static Entry toEntry(long ordinal, long millis, StateHash hash, long view, EditPart part) {
     Encoder out = write(hash, view, part, new Encoder(ENVELOPE_BYTES + part.opsJson().length));
     return new Entry(ordinal, millis, out.buffer(), 0, out.size());
   }
 
-  static Entry toEntry(long ordinal, Event.Edit edit, byte @Nullable [] base) {
+  public static Entry toEntry(long ordinal, Event.Edit edit, byte @Nullable [] base) {
     if (base == null) {
       return toEntry(ordinal, edit.timeMillis(), edit.hash(), edit.storedView(), partOf(edit));
     }

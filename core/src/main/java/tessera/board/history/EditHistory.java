@@ -27,6 +27,10 @@ import tessera.board.machine.SeqJumps;
 import tessera.group.api.Group;
 import tessera.log.Ledger;
 import tessera.log.Log;
+import tessera.migration.HistoryImport;
+import tessera.migration.LoggedHistory;
+import tessera.migration.LoggedHistory.OpenBatch;
+import tessera.migration.OldSnapshots;
 
 /**
  * The history of one replica's applied edits, which is a stream in the node's archive. An edit's
@@ -266,7 +270,7 @@ public final class EditHistory {
         stream.want(Ranges.of(common, OPEN_END));
       }
     } else if (old != null && stream.isBlank() && ordinal > 0) {
-      beginImport().source().addOpenBatch(old.fullBatches, old.records);
+      beginImport().source().addOpenBatch(old);
     }
     if (upgrade != null) {
       upgrade.onRestored(ordinal);
@@ -288,20 +292,10 @@ public final class EditHistory {
     return jumps;
   }
 
-  /** What a snapshot of disk format 10 or earlier has of its {@link LoggedHistory}. */
-  private record OpenBatch(long fullBatches, byte[] records) {}
-
   private static @Nullable OpenBatch read(Decoder in, long format, SeqJumps jumps) {
-    OpenBatch old = null;
-    if (format <= 10) {
-      long fullBatches = in.number();
-      in.number(); // The checksum of the last full batch.
-      old = new OpenBatch(fullBatches, in.bytes());
-    }
+    OpenBatch old = OldSnapshots.openBatch(in, format);
     jumps.restore(in, format);
-    if (format == 10) {
-      in.number(); // The view of the last edit.
-    }
+    OldSnapshots.skipView(in, format);
     return old;
   }
 

@@ -25,6 +25,8 @@ import tessera.log.FoundHistories.Found;
 import tessera.log.Ledger;
 import tessera.log.Log;
 import tessera.log.SharedHistory;
+import tessera.migration.HistoryImport;
+import tessera.migration.ImportQueue;
 import tessera.runtime.Clock;
 
 /** What the histories of all a node's replicas share. */

@@ -18,6 +18,8 @@ import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.base.ServerId;
+import tessera.base.migration.TrailingFields;
+import tessera.migration.UnversionedMessages;
 
 /**
  * What a board's replicas multicast to each other. Each message names the format in which its
@@ -56,11 +58,11 @@ public sealed interface BoardMessage {
     }
 
     private static int formatIn(int head) {
-      return Formats.LAST_UNVERSIONED + (head >>> BITS);
+      return TrailingFields.FORMAT + (head >>> BITS);
     }
 
     private Encoder begin(Encoder out, int format) {
-      return out.number(((long) (format - Formats.LAST_UNVERSIONED) << BITS) | ordinal());
+      return out.number(((long) (format - TrailingFields.FORMAT) << BITS) | ordinal());
     }
   }
 
@@ -77,7 +79,7 @@ public sealed interface BoardMessage {
     return out.toBytes();
   }
 
-  /** Encodes this message in format 11, which every cluster can read. */
+  /** Encodes this message in the first format that names itself. */
   default byte[] toBytes() {
     return toBytes(Formats.FIRST_VERSIONED);
   }
@@ -99,7 +101,7 @@ public sealed interface BoardMessage {
     return this;
   }
 
-  /** Returns the format that an encoded message names, or {@link Formats#LAST_UNVERSIONED}. */
+  /** Returns the format that an encoded message names, or {@link TrailingFields#FORMAT}. */
   static int formatOf(byte[] bytes) {
     return Kind.formatIn(bytes.length > 0 && bytes[0] >= 0 ? bytes[0] : new Decoder(bytes).int31());
   }
@@ -119,7 +121,7 @@ public sealed interface BoardMessage {
   static BoardMessage read(byte[] bytes) {
     var in = new Decoder(bytes);
     int head = in.int31();
-    if (Kind.formatIn(head) == Formats.LAST_UNVERSIONED) {
+    if (Kind.formatIn(head) == TrailingFields.FORMAT) {
       return UnversionedMessages.read(Kind.in(head), in);
     }
     return Kind.in(head) == Kind.CARRIER
@@ -300,7 +302,7 @@ public sealed interface BoardMessage {
     }
 
     /** Reads the fields that a {@link Decide} begins with too. */
-    static Edit readStart(Decoder in) {
+    public static Edit readStart(Decoder in) {
       return new Edit(EditId.read(in), in.number(), in.number(), Timestamps.read(in), in.bytes());
     }
 
@@ -348,7 +350,7 @@ public sealed interface BoardMessage {
       return opsJson.length + 128;
     }
 
-    Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
+    public Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
       return new Edit(
           id,
           atMillis,
@@ -436,7 +438,7 @@ public sealed interface BoardMessage {
    * @param own the edit, with this board's part
    * @param objection the no vote with the highest priority, or null if every other board voted yes
    * @param beganAtSeq this board's {@code seq} before the votes were asked for, or {@link
-   *     #OF_FORMAT_7}
+   *     #UNKNOWN_BEGINNING}
    * @param eras those in which the boards voted. Logs of disk format 10 and earlier lack them
    */
   record Decide(
@@ -447,7 +449,7 @@ public sealed interface BoardMessage {
       @Nullable Eras eras)
       implements BoardMessage {
     /** Marks a message of disk format 7 or earlier, whose commit needs no ratification. */
-    static final long OF_FORMAT_7 = -1;
+    public static final long UNKNOWN_BEGINNING = -1;
 
     private static Decide read(Decoder in) {
       Edit own = Edit.readStart(in);
@@ -459,12 +461,12 @@ public sealed interface BoardMessage {
       return new Decide(own.withFlags(flags, in.fixed64()), votes, objection, beganAtSeq, eras);
     }
 
-    static Answer.@Nullable Rejected readObjection(Decoder in) {
+    public static Answer.@Nullable Rejected readObjection(Decoder in) {
       return in.flag() && AnswerCodec.read(in) instanceof Answer.Rejected no ? no : null;
     }
 
-    boolean isOfFormat7() {
-      return beganAtSeq == OF_FORMAT_7;
+    boolean lacksBeginning() {
+      return beganAtSeq == UNKNOWN_BEGINNING;
     }
 
     @Override
@@ -631,7 +633,7 @@ public sealed interface BoardMessage {
       this(request, 0);
     }
 
-    static Imported read(Decoder in) {
+    public static Imported read(Decoder in) {
       if (BackupRequest.read(in) instanceof BackupRequest.Import request) {
         return new Imported(request, in.remaining() > 0 ? in.number() : 0);
       }

@@ -10,6 +10,7 @@ import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.migration.OldSnapshots;
 
 /**
  * A decider's record of an edit that it has committed. It is kept until every board has reported
@@ -115,11 +116,11 @@ public record CommitRecord(
     var commitRecord =
         new CommitRecord(
             EditId.read(in),
-            format >= 11 ? in.fixed64() : Fingerprint.NONE,
+            OldSnapshots.fingerprint(in, format),
             in.number(),
             in.number(),
             in.list(Vote::read),
-            format >= 11 ? Eras.readOptional(in) : null,
+            OldSnapshots.eras(in, format),
             new TreeMap<>());
     for (int left = in.int31(); left > 0; left--) {
       commitRecord.seqs.put(in.string(), in.number());

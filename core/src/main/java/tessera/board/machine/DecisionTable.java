@@ -131,7 +131,7 @@ public final class DecisionTable {
     BoardMessage.Edit edit = decide.own();
     // A survivor resends what it could not send before a loss. The lost servers may have aborted
     // the edit meanwhile, and released these votes.
-    if (!decide.isOfFormat7() && content.mayHaveJumpedSince(decide.beganAtSeq())) {
+    if (!decide.lacksBeginning() && content.mayHaveJumpedSince(decide.beganAtSeq())) {
       return BoardRefusals.overtakenByLoss();
     }
     if (redoneMove.hasClosed(edit.id(), edit.atMillis())) {
@@ -287,7 +287,7 @@ public final class DecisionTable {
             decide.eras(),
             new TreeMap<>());
     add(commitRecord);
-    if (decide.isOfFormat7()) {
+    if (decide.lacksBeginning()) {
       timestampQueue.commit(
           requireNonNull(timestampQueue.find(ownVote, edit.id())), commitRecord.timestamp(), null);
     }

@@ -14,6 +14,8 @@ import tessera.api.Fingerprint;
 import tessera.api.MultiBoardStep.HandOver.Move;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.migration.OldSnapshots;
+import tessera.migration.RisingFloor;
 
 /**
  * The replicated table that ensures that an edit is applied at most once.
@@ -54,11 +56,8 @@ public final class DedupTable {
   /** What was remembered before this tick is over ten minutes old, and is forgotten. */
   private long agedTick;
 
-  /**
-   * Disk format 6 had no tombstones, but one floor on {@code at} that never fell. Its log must be
-   * replayed by that rule. This is 0 from the board's first later edit on.
-   */
-  private long format6FloorMillis;
+  /** The {@link RisingFloor} of an old log. It is 0 from the first edit of a later format on. */
+  private long risingFloorMillis;
 
   private int outcomes;
   private long digest;
@@ -165,7 +164,7 @@ public final class DedupTable {
       EditOutcome outcome = client.find(id.n());
       if (outcome != null || id.n() <= client.settled()) {
         client.noteAttempt(id.n(), atMillis);
-        if (isFormat6()) {
+        if (isUnderRisingFloor()) {
           client.keepUntil(id.n(), atMillis);
         }
         return outcome != null ? outcome.answerTo(fingerprint, board) : settled(id);
@@ -176,11 +175,11 @@ public final class DedupTable {
       if (!isClosed(atMillis)) {
         return null;
       }
-      if (timestamps.format() >= Timestamps.PRESENT_FORMAT) {
+      if (timestamps.rules().refusesClosedTimes()) {
         return BoardRefusals.closedTime(); // It may well be new, so "expired" could be untrue.
       }
     }
-    if (!isFormat6()) {
+    if (!isUnderRisingFloor()) {
       long key = Tombstone.keyOf(ClientName.of(id).text());
       forgottenEdits.add(new Tombstone(key, id.n(), atMillis, atMillis));
       forgottenEdits.compact(timestamps);
@@ -246,15 +245,15 @@ public final class DedupTable {
   }
 
   private boolean isClosed(long atMillis) {
-    return !isFormat6() && forgottenEdits.coversAllAt(atMillis);
+    return !isUnderRisingFloor() && forgottenEdits.coversAllAt(atMillis);
   }
 
   private boolean isKnownToBeOld(
       @Nullable ClientOutcomes client, EditId id, long atMillis, Timestamps timestamps) {
-    if (atMillis < Math.max(timestamps.floorMillis(), format6FloorMillis)) {
+    if (atMillis < Math.max(timestamps.floorMillis(), risingFloorMillis)) {
       return true;
     }
-    return !isFormat6()
+    return !isUnderRisingFloor()
         && ((client != null && client.mayHaveForgotten(id.n(), atMillis))
             || forgottenEdits.coversByName(id, atMillis));
   }
@@ -326,15 +325,15 @@ public final class DedupTable {
   /** Advances the table's time to the time that an edit's sender has seen. */
   void advance(Timestamps timestamps) {
     long floorMillis = timestamps.floorMillis();
-    if (timestamps.isFormat6()) {
-      format6FloorMillis = Math.max(format6FloorMillis, floorMillis);
+    if (timestamps.rules().hasRisingFloor()) {
+      risingFloorMillis = Math.max(risingFloorMillis, floorMillis);
       tick = Math.max(tick, floorMillis);
     } else {
-      if (isFormat6()) {
-        convertFromFormat6();
+      if (isUnderRisingFloor()) {
+        leaveRisingFloor();
       }
       tick++;
-      replaceFormat6Floor(floorMillis);
+      replaceRisingFloor(floorMillis);
     }
     agedTick = Math.max(agedTick, Math.min(tick, timestamps.agedTick()));
     List<Tombstone> tombstones = null;
@@ -343,7 +342,7 @@ public final class DedupTable {
       digest -= client.digest();
       forgotten += client.size();
       count(client, -client.bytes());
-      if (!isFormat6()) {
+      if (!isUnderRisingFloor()) {
         tombstones = tombstones == null ? new ArrayList<>() : tombstones;
         tombstones.addAll(client.tombstones());
       }
@@ -396,29 +395,24 @@ public final class DedupTable {
   }
 
   /** Whether the next edit may replace the floor of format 6 with a lower one. */
-  public boolean hasFormat6Floor() {
-    return format6FloorMillis != 0;
+  public boolean hasRisingFloor() {
+    return risingFloorMillis != 0;
   }
 
-  /**
-   * Whether every edit so far was logged in format 6. The table then follows that format's rules,
-   * and nothing that its snapshots lack may count: one replica replays the entries that another has
-   * in its snapshot, and both must reach the same state.
-   */
-  private boolean isFormat6() {
-    return hasFormat6Floor() && tick == format6FloorMillis;
+  private boolean isUnderRisingFloor() {
+    return RisingFloor.isInForce(risingFloorMillis, tick);
   }
 
   /** What was remembered before this tick is dropped. Format 6 also waited for the floor. */
   private long horizonTick() {
-    return isFormat6()
-        ? Math.min(agedTick, ClientOutcomes.format6Tick(format6FloorMillis))
+    return isUnderRisingFloor()
+        ? Math.min(agedTick, RisingFloor.tickOf(risingFloorMillis))
         : agedTick;
   }
 
-  private void convertFromFormat6() {
+  private void leaveRisingFloor() {
     for (ClientOutcomes client : clients.unpackAll()) {
-      client.convertFromFormat6(format6FloorMillis);
+      client.deriveFromExpiries(risingFloorMillis);
       tick = Math.max(tick, client.lastTick());
     }
   }
@@ -426,10 +420,10 @@ public final class DedupTable {
   /**
    * Only wrong clocks can have left the old floor above the present one, so that part is dropped.
    */
-  private void replaceFormat6Floor(long floorMillis) {
-    if (format6FloorMillis != 0 && floorMillis != 0) {
-      forgottenEdits.add(Tombstone.ofAnyClient(0, Math.min(format6FloorMillis, floorMillis) - 1));
-      format6FloorMillis = 0;
+  private void replaceRisingFloor(long floorMillis) {
+    if (risingFloorMillis != 0 && floorMillis != 0) {
+      forgottenEdits.add(Tombstone.ofAnyClient(0, Math.min(risingFloorMillis, floorMillis) - 1));
+      risingFloorMillis = 0;
     }
   }
 
@@ -459,8 +453,8 @@ public final class DedupTable {
             || (atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS
                 && clients.hasManyUnpacked());
     client.add(n, outcome, atMillis, tick);
-    if (isFormat6()) {
-      client.keepUntil(n, ClientOutcomes.format6Expiry(atMillis, format6FloorMillis));
+    if (isUnderRisingFloor()) {
+      client.keepUntil(n, RisingFloor.expiryOf(atMillis, risingFloorMillis));
     }
     client.trim(settled, horizonTick());
     digest += client.digest();
@@ -490,12 +484,12 @@ public final class DedupTable {
           new DedupWatermarks.Client(
               ClientName.of(edit.id()).text(), edit.id().n(), edit.atMillis()));
     }
-    return WatermarkBudget.fit(new DedupWatermarks(format6FloorMillis, recent, tombstones));
+    return WatermarkBudget.fit(new DedupWatermarks(risingFloorMillis, recent, tombstones));
   }
 
   public static DedupTable after(DedupWatermarks judged) {
     var table = new DedupTable();
-    table.format6FloorMillis = judged.floorMillis();
+    table.risingFloorMillis = judged.floorMillis();
     table.tick = judged.floorMillis();
     var byName = new TreeMap<String, ClientOutcomes>();
     for (DedupWatermarks.Client entry : judged.clients()) {
@@ -509,7 +503,7 @@ public final class DedupTable {
   }
 
   public void write(Encoder out) {
-    out.number(format6FloorMillis).number(agedTick).number(tick);
+    out.number(risingFloorMillis).number(agedTick).number(tick);
     clients.write(out);
     forgottenEdits.write(out);
   }
@@ -517,12 +511,12 @@ public final class DedupTable {
   static DedupTable read(Decoder in, long format) {
     var table = new DedupTable();
     long floorMillis = in.number();
-    table.format6FloorMillis = floorMillis;
+    table.risingFloorMillis = floorMillis;
     table.agedTick = in.number();
     List<ClientOutcomes> clients;
-    if (format == 6) {
+    if (OldSnapshots.hasExpiries(format)) {
       table.tick = floorMillis;
-      clients = in.list(from -> ClientOutcomes.readFormat6(from, floorMillis));
+      clients = in.list(from -> ClientOutcomes.readWithExpiries(from, floorMillis));
     } else {
       table.tick = in.number();
       clients = in.list(from -> ClientOutcomes.read(from, format));

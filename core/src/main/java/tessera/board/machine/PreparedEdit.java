@@ -13,6 +13,7 @@ import tessera.api.MultiBoardStep;
 import tessera.app.Hold;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.migration.OldSnapshots;
 
 /**
  * A multi-board edit or read as prepared on one board, from the board's vote until it may be
@@ -28,7 +29,7 @@ public final class PreparedEdit {
   public record Decider(String board, long view, long atMillis, long fingerprint) {
     static Decider read(Decoder in, long format) {
       return new Decider(
-          in.string(), in.number(), in.number(), format >= 11 ? in.fixed64() : Fingerprint.NONE);
+          in.string(), in.number(), in.number(), OldSnapshots.fingerprint(in, format));
     }
 
     void write(Encoder out) {
@@ -233,7 +234,7 @@ public final class PreparedEdit {
             in.number(),
             EditPart.read(in),
             in.flag() ? Decider.read(in, format) : null,
-            format >= 11 ? Eras.readOptional(in) : null,
+            OldSnapshots.eras(in, format),
             null);
     prepared.timestamp = in.number();
     prepared.seq = in.number();

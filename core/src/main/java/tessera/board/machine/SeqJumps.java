@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.migration.OldSnapshots;
 
 /**
  * The gaps in a board's {@code seq}: one before a first {@code seq} above 0, and those that
@@ -137,14 +138,15 @@ public final class SeqJumps {
   }
 
   public void restore(Decoder in, long format) {
-    jumps = format > 7 ? List.copyOf(in.list(from -> readJump(from, format))) : List.of();
+    jumps =
+        OldSnapshots.lacksJumps(format)
+            ? List.of()
+            : List.copyOf(in.list(from -> readJump(from, format)));
   }
 
   private static Jump readJump(Decoder in, long format) {
     var jump = new Jump(in.number(), in.number());
-    if (format == 10) {
-      in.number(); // The view before the jump.
-    }
+    OldSnapshots.skipView(in, format);
     return jump;
   }
 }

@@ -18,6 +18,7 @@ import tessera.app.Rejection;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
+import tessera.migration.OldSnapshots;
 
 /**
  * One board's queue in Skeen's algorithm (promise 4). The board votes with the next timestamp of
@@ -316,12 +317,10 @@ public final class TimestampQueue {
     clock = in.number();
     isSealed = in.flag();
     in.list(from -> PreparedEdit.read(from, format, content)).forEach(this::restore);
-    if (format > 7) {
+    if (!OldSnapshots.lacksJumps(format)) {
       clockAtJump = in.number();
     }
-    if (format == 9 || format == 10) {
-      skipSharedEdits(in);
-    }
+    OldSnapshots.skipSharedEdits(in, format);
   }
 
   private void restore(PreparedEdit prepared) {
@@ -332,16 +331,6 @@ public final class TimestampQueue {
       throw new MalformedException("an edit is prepared twice, or its vote is not its own");
     }
     add(prepared);
-  }
-
-  /** Passes over what once served the choice between a board's sides. No hash covers it. */
-  private static void skipSharedEdits(Decoder in) {
-    in.number();
-    for (int left = in.int31(); left > 0; left--) {
-      in.string();
-      in.number();
-      in.number();
-    }
   }
 
   private Answer vote(PreparedEdit prepared) {

@@ -2,6 +2,8 @@ package tessera.board.machine;
 
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.migration.OldTimestamps;
+import tessera.migration.ReplayRules;
 
 /**
  * The clock readings of the replica that multicast an edit. They travel with the edit, so that
@@ -23,14 +25,16 @@ public record Timestamps(
   /** The time of a message whose sender cannot tell which clocks are right. Its edits get none. */
   public static final long UNDATED = -1;
 
-  /** Stands for disk formats 10 and 11 too, whose rules for an edit began before 10 did. */
-  public static final int PRESENT_FORMAT = 9;
+  public static final int PRESENT_FORMAT = ReplayRules.PRESENT_FORMAT;
+
+  /** After a 0, this marks the present format. */
+  private static final int MARK = 3;
 
   /** Marks the present format, followed by a time. */
   private static final int TIMED_MARK = 4;
 
-  /** For a message that carries none, as the steps of formats 6 and 7 did. */
-  static final Timestamps NONE = new Timestamps(0, 0, 0, 7, 0);
+  /** For a message that carries none. */
+  static final Timestamps NONE = OldTimestamps.absent();
 
   /** Makes timestamps without a time. */
   public Timestamps(long floorMillis, long seenTick, long agedTick, int format, int namedDays) {
@@ -42,24 +46,22 @@ public record Timestamps(
     this(floorMillis, seenTick, agedTick, PRESENT_FORMAT, namedDays);
   }
 
-  /** In format 6 the floor could only rise, and served as the logical clock too. */
-  boolean isFormat6() {
-    return format == 6;
+  ReplayRules rules() {
+    return ReplayRules.of(format);
   }
 
-  /** In format 6 the second number is never above the first, so a 0 and a 1 to 3 mark 7 to 9. */
-  static Timestamps read(Decoder in) {
+  public static Timestamps read(Decoder in) {
     long first = in.number();
     long second = in.number();
-    int mark = first == 0 && second >= 1 && second <= TIMED_MARK ? (int) second : 0;
-    int format = Math.min(6 + mark, PRESENT_FORMAT);
-    boolean isFormat6 = format == 6;
-    long floorMillis = isFormat6 ? first : in.number();
-    long seenTick = isFormat6 ? first - second : in.number();
+    if (first != 0 || (second != MARK && second != TIMED_MARK)) {
+      return OldTimestamps.read(first, second, in);
+    }
+    long floorMillis = in.number();
+    long seenTick = in.number();
     long agedTick = seenTick - in.number();
-    int namedDays = format >= PRESENT_FORMAT ? in.int31() : 0;
-    long timeMillis = mark == TIMED_MARK ? usualTimeAt(floorMillis) + in.number() : 0;
-    return new Timestamps(floorMillis, seenTick, agedTick, format, namedDays, timeMillis);
+    int namedDays = in.int31();
+    long timeMillis = second == TIMED_MARK ? usualTimeAt(floorMillis) + in.number() : 0;
+    return new Timestamps(floorMillis, seenTick, agedTick, PRESENT_FORMAT, namedDays, timeMillis);
   }
 
   /** The floor follows the time closely, so their difference takes one byte. */
@@ -68,16 +70,12 @@ public record Timestamps(
   }
 
   void write(Encoder out) {
-    if (isFormat6()) {
-      out.number(floorMillis).number(floorMillis - seenTick);
-    } else {
-      out.number(0).number(timeMillis != 0 ? TIMED_MARK : format - 6);
-      out.number(floorMillis).number(seenTick);
+    if (format != PRESENT_FORMAT) {
+      OldTimestamps.write(this, out);
+      return;
     }
-    out.number(seenTick - agedTick);
-    if (format >= PRESENT_FORMAT) {
-      out.number(namedDays);
-    }
+    out.number(0).number(timeMillis != 0 ? TIMED_MARK : MARK);
+    out.number(floorMillis).number(seenTick).number(seenTick - agedTick).number(namedDays);
     if (timeMillis != 0) {
       out.number(timeMillis - usualTimeAt(floorMillis));
     }

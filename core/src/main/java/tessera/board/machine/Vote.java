@@ -5,7 +5,7 @@ import tessera.base.Encoder;
 
 /** A board's yes vote. The timestamp is its proposal, and also identifies its hold. */
 public record Vote(String board, long timestamp) {
-  static Vote read(Decoder in) {
+  public static Vote read(Decoder in) {
     return new Vote(in.string(), in.number());
   }
 

@@ -133,9 +133,6 @@ public final class Formats {
   /** A replica can ask a peer for a page of history as one compressed block. */
   public static final int PACKED_HISTORY = 13;
 
-  /** The last format in which a log's records did not name their format. */
-  public static final int LAST_UNVERSIONED = 10;
-
   /** Format 11 has wire version 8, and the two rise together from there. */
   private static final int WIRE_LAG = 3;
 
@@ -184,14 +181,6 @@ public final class Formats {
 
   public static int formatOfWire(int version) {
     return version + WIRE_LAG;
-  }
-
-  /**
-   * Reads the format of a record that began without one. It follows the fields of {@link
-   * #LAST_UNVERSIONED}, which is returned if the record ends there.
-   */
-  public static int readAppendedFormat(Decoder in) {
-    return in.remaining() == 0 ? LAST_UNVERSIONED : in.int31();
   }
 
   public static boolean isReadable(long diskVersion) {

@@ -7,6 +7,7 @@ import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.base.ServerId;
+import tessera.base.migration.TrailingFields;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
@@ -37,10 +38,10 @@ public final class ServerIdentity {
     Head head = Head.read(in);
     owner = head.owner;
     long id = head.cluster;
-    // Disk formats 6 and 7 end here.
-    isDiskNew = in.remaining() > 0 && in.flag();
+
+    isDiskNew = TrailingFields.flag(in);
     seenSeeds = in.remaining() > 0 ? in.fixed64() : id == 0 ? 0 : SEEDS_UNRECORDED;
-    predatesAncestors = head.format <= Formats.LAST_UNVERSIONED || in.flag();
+    predatesAncestors = head.format < Formats.FIRST_VERSIONED || in.flag();
     cluster = predatesAncestors ? ClusterId.of(id) : ClusterId.read(in);
     promised = predatesAncestors ? ClusterId.NONE : ClusterId.read(in);
     if (ledger.wasDamaged()) {

@@ -3,6 +3,7 @@ package tessera.log;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
+import tessera.base.migration.TrailingFields;
 import tessera.runtime.BootMark;
 
 /**
@@ -47,7 +48,7 @@ public record Lineage(long id, BootMark mark, boolean isDiskOld) {
       long logged = in.fixed64();
       inherits =
           writer == mark.writer()
-              || (Formats.readAppendedFormat(in) >= Formats.CLAIMED_PROOFS
+              || (TrailingFields.format(in) >= Formats.CLAIMED_PROOFS
                   && in.fixed64() == mark.writer());
       lineage = inherits ? logged : lineage;
     }

@@ -1,5 +1,7 @@
 package tessera.log;
 
+import tessera.base.migration.IndexHorizon;
+
 /**
  * How much of its past a log keeps. A restart reads all of it, but each time that the log goes
  * round, every ledger needs a new base. So the length is a multiple of what those bases cost. They

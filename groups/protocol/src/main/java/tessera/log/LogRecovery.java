@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Metrics;
+import tessera.base.migration.IndexHorizon;
 import tessera.log.LedgerOperation.Kind;
 import tessera.log.Log.Namespace;
 

@@ -20,6 +20,7 @@ import tessera.app.State;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
+import tessera.base.migration.TrailingFields;
 import tessera.berthplan.BerthPlanApp;
 import tessera.board.machine.BoardMessage;
 import tessera.group.api.Roster;
@@ -81,7 +82,7 @@ final class GoldenBytesTest {
         byte[] logged = new Decoder(specimen).bytes();
         int format = Math.max(BoardMessage.formatOf(logged), Formats.FIRST_VERSIONED);
         byte[] written = BoardMessage.read(logged).toBytes(format);
-        if (BoardMessage.formatOf(logged) == Formats.LAST_UNVERSIONED) {
+        if (BoardMessage.formatOf(logged) == TrailingFields.FORMAT) {
           logged = Arrays.copyOf(logged, Math.max(logged.length, written.length));
           logged[0] |= 0x20; // Format 11, above the kind.
         }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
+import tessera.base.migration.TrailingFields;
 import tessera.log.Ledger;
 import tessera.log.Log;
 
@@ -206,7 +207,7 @@ public record SetAsideCopy(
         in.remaining() == 0 || in.flag(),
         in.remaining() == 0 ? 0 : in.int31(),
         in.remaining() == 0 || in.flag(),
-        Formats.readAppendedFormat(in) >= 11 ? in.int31() : 0,
+        TrailingFields.format(in) >= Formats.FIRST_VERSIONED ? in.int31() : 0,
         in.remaining() == 0 ? "" : in.string());
   }
 

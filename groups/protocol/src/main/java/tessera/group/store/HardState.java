@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.Formats;
+import tessera.base.migration.TrailingFields;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
 import tessera.group.message.Admissions;
@@ -69,7 +70,8 @@ public final class HardState {
       roster = Roster.read(in).orLater(roster);
       promise = in.number();
       intact = in.flag() && !ledger.wasDamaged();
-      isDeclaredLost = in.remaining() > 0 && in.flag(); // Disk format 6 lacks it.
+      isDeclaredLost = TrailingFields.flag(in);
+
       copy = UNNAMED_COPY;
       flushedEpoch = ANY_EPOCH;
       if (in.remaining() > 0) {
@@ -78,8 +80,8 @@ public final class HardState {
         flushedEpoch = in.number();
         admissions = Admissions.read(in);
       }
-      int format = Formats.readAppendedFormat(in);
-      if (format >= 11) {
+      int format = TrailingFields.format(in);
+      if (format >= Formats.FIRST_VERSIONED) {
         owesReport = in.flag();
         successor = in.flag() ? Roster.read(in) : null;
         custody.read(in, format);

@@ -18,6 +18,7 @@ import tessera.board.machine.Timestamps;
 import tessera.board.machine.Vote;
 import tessera.fuzz.Codec;
 import tessera.fuzz.Target;
+import tessera.migration.HistoryRecord;
 
 /**
  * Fuzzes the messages that a board's replicas multicast, and the records of its history. Every

@@ -1,4 +1,4 @@
-package tessera.discovery;
+package tessera.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tessera.base.ClusterId;
 import tessera.base.ServerId;
-import tessera.group.api.Mandate;
-import tessera.group.api.Mandate.Split;
+import tessera.base.migration.Mandate;
+import tessera.base.migration.Mandate.Split;
 import tessera.group.api.Roster;
 
 /** Tests the ids that servers derive from what they knew of the directory at the upgrade. */

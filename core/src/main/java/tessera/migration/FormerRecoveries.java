@@ -1,4 +1,4 @@
-package tessera.discovery;
+package tessera.migration;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.base.ClusterId;
+import tessera.base.migration.Mandate;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
+import tessera.discovery.Adoption;
 import tessera.group.ServerIdentity;
-import tessera.group.api.Mandate;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 

@@ -1,4 +1,4 @@
-package tessera.board.history;
+package tessera.migration;
 
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -15,7 +15,7 @@ import tessera.log.Log;
  * restart it takes only what the archive lacks. What the log cannot read is tried again until it
  * can, a peer has supplied it, or it has expired.
  */
-final class HistoryImport {
+public final class HistoryImport {
   /** What follows a step. */
   enum Next {
     STEP,
@@ -40,7 +40,7 @@ final class HistoryImport {
   private boolean needsPeers;
   private boolean isOver;
 
-  HistoryImport(LoggedHistory source, ArchiveStream stream, Archive archive, Log log) {
+  public HistoryImport(LoggedHistory source, ArchiveStream stream, Archive archive, Log log) {
     this.source = source;
     this.stream = stream;
     this.archive = archive;
@@ -51,27 +51,27 @@ final class HistoryImport {
     stream.holdElsewhere(last);
   }
 
-  LoggedHistory source() {
+  public LoggedHistory source() {
     return source;
   }
 
   /** Is told of the checkpoint from which the replica has started. */
-  void onRestored(long ordinal) {
+  public void onRestored(long ordinal) {
     last = Math.max(last, Math.min(ordinal, source.last()));
     stream.holdElsewhere(last);
   }
 
-  boolean covers(long ordinal) {
+  public boolean covers(long ordinal) {
     return ordinal <= last && !isOver;
   }
 
   /** Returns whether a whole pass has left edits unread, which peers may supply from now on. */
-  boolean needsPeers() {
+  public boolean needsPeers() {
     return needsPeers;
   }
 
   /** Adds some edits to the page, and later calls back whether the log had the next one. */
-  void read(EntryPage page, Runnable ifFound, Runnable ifLacking, Runnable ifUnreadable) {
+  public void read(EntryPage page, Runnable ifFound, Runnable ifLacking, Runnable ifUnreadable) {
     long after = page.last();
     source.read(
         after,
@@ -170,7 +170,7 @@ final class HistoryImport {
     }
   }
 
-  void cancel() {
+  public void cancel() {
     if (!isOver) {
       isOver = true;
       archive.endImport();

@@ -1,4 +1,4 @@
-package tessera.group.api;
+package tessera.base.migration;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +18,8 @@ import tessera.base.ServerId;
  *     this chain has then overruled
  * @param lost the servers that the forced reconfiguration took off the roster, and those of the
  *     loss before if nothing was changed in between.
- * @param keptProgress the {@link Application#progress} of the replica that was forced, or null if
- *     there was none, and before disk format 10
+ * @param keptProgress the progress of the replica that was forced, or null if there was none, and
+ *     before disk format 10
  * @param descent the latest forced reconfigurations that led to this chain, its own first. It is
  *     null if the only one left the group's first chain, and before disk format 10.
  * @param chosenMillis when an operator last chose this chain itself, if that was before {@code
@@ -41,7 +41,8 @@ public record Mandate(
     descent = descent == null ? null : List.copyOf(descent);
   }
 
-  static Mandate read(Decoder in, boolean hasProgress, boolean hasDescent, boolean hasChoice) {
+  public static Mandate read(
+      Decoder in, boolean hasProgress, boolean hasDescent, boolean hasChoice) {
     return new Mandate(
         in.int31(),
         in.number(),
@@ -52,7 +53,7 @@ public record Mandate(
         hasChoice ? in.number() : null);
   }
 
-  void write(Encoder out) {
+  public void write(Encoder out) {
     out.number(era).number(forcedMillis).number(affirmedMillis).list(lost, ServerId::write);
     if (keptProgress != null) {
       out.number(keptProgress);

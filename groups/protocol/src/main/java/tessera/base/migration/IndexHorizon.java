@@ -1,4 +1,4 @@
-package tessera.log;
+package tessera.base.migration;
 
 import java.util.ArrayDeque;
 
@@ -8,19 +8,19 @@ import java.util.ArrayDeque;
  * records as are indexed here, so what lies before the horizon had left the history already.
  * Records after a checkpoint are always indexed.
  */
-final class IndexHorizon {
+public final class IndexHorizon {
   private record Start(long segment, long recordsBefore) {}
 
   private final long maxRecords;
   private final ArrayDeque<Start> within = new ArrayDeque<>();
   private long records;
 
-  IndexHorizon(long maxRecords) {
+  public IndexHorizon(long maxRecords) {
     this.maxRecords = maxRecords;
   }
 
   /** Counts a record, and returns whether that has moved the horizon. */
-  boolean add(long segment) {
+  public boolean add(long segment) {
     if (within.isEmpty() || within.getLast().segment() != segment) {
       within.add(new Start(segment, records));
     }
@@ -32,7 +32,7 @@ final class IndexHorizon {
   }
 
   /** Returns the oldest segment whose records are all indexed. */
-  long segment() {
+  public long segment() {
     return within.getFirst().segment();
   }
 }

@@ -1,4 +1,4 @@
-package tessera.board.history;
+package tessera.migration;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -12,7 +12,7 @@ import tessera.runtime.Clock;
  * Runs the steps of a node's {@link HistoryImport}s one at a time, in the order of the log. So the
  * log can free its oldest segments while the archive grows, and the disk need not hold both.
  */
-final class ImportQueue {
+public final class ImportQueue {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
   private static final long PAUSE_NANOS = SECONDS.toNanos(5);
 
@@ -23,12 +23,12 @@ final class ImportQueue {
   private final Clock.Timer timer;
   private boolean isBusy;
 
-  ImportQueue(Clock clock) {
+  public ImportQueue(Clock clock) {
     this.clock = clock;
     this.timer = clock.timer(this::runNext);
   }
 
-  void add(HistoryImport work, Runnable onOver) {
+  public void add(HistoryImport work, Runnable onOver) {
     turns.add(new Turn(work, onOver, work.nextSegment()));
     timer.setWithin(0);
   }

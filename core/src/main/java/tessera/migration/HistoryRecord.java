@@ -1,4 +1,4 @@
-package tessera.board.history;
+package tessera.migration;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ import tessera.board.machine.EditPart;
  * @param hash the hash of the state after the edit
  * @param part the edit itself, if the log may lack the message
  */
-record HistoryRecord(
+public record HistoryRecord(
     long position, int messageBytes, long view, StateHash hash, @Nullable EditPart part) {
   /** In disk format 10, a batch in the log begins with this, which is no position. */
   private static final long BATCH_MARK = -1;
@@ -24,7 +24,7 @@ record HistoryRecord(
   private static final long WITH_PART = -2;
 
   /** Decodes a batch of records. */
-  static List<HistoryRecord> readAll(byte[] batch) {
+  public static List<HistoryRecord> readAll(byte[] batch) {
     var records = new ArrayList<HistoryRecord>();
     for (var in = new Decoder(batch); in.remaining() > 0; ) {
       long first = in.number();

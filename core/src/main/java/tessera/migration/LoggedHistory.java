@@ -1,4 +1,4 @@
-package tessera.board.history;
+package tessera.migration;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import tessera.api.EventCodec;
 import tessera.archive.Entry;
 import tessera.base.Decoder;
+import tessera.board.history.ArchivedEdit;
+import tessera.board.history.HistoryPage;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.EditPart;
 import tessera.group.api.Group;
@@ -19,7 +21,7 @@ import tessera.log.Log;
  * {@link HistoryRecord} for each edit that the replica applied, in batches. The other has the whole
  * events that it copied from its peers, at their ordinals.
  */
-final class LoggedHistory {
+public final class LoggedHistory {
   /** The batch at index 1 has the records of edits 1 to 16, and so on. */
   static final int RECORDS_PER_BATCH = 16;
 
@@ -35,6 +37,9 @@ final class LoggedHistory {
    */
   record Found(List<Entry> entries, long last, boolean hasFailed) {}
 
+  /** What a snapshot has of the history. */
+  public record OpenBatch(long fullBatches, byte[] records) {}
+
   /** No edit after this ordinal needs this segment, or an older one. */
   private record Need(long segment, long lastOrdinal) {}
 
@@ -48,21 +53,21 @@ final class LoggedHistory {
 
   private long firstScanned = Long.MAX_VALUE;
 
-  LoggedHistory(Group group, Log log) {
+  public LoggedHistory(Group group, Log log) {
     this.group = group;
     this.batches = log.ledger(Log.Namespace.HISTORY, group.id().number());
     this.copies = log.ledger(Log.Namespace.HISTORY, copiesLedgerOf(group));
     this.messages = log.ledger(Log.Namespace.GROUP, group.id().number());
   }
 
-  static int copiesLedgerOf(Group group) {
+  public static int copiesLedgerOf(Group group) {
     return ~group.id().number();
   }
 
   /** Logs the unfinished batch of an old checkpoint, which the next checkpoint will not have. */
-  void addOpenBatch(long fullBatches, byte[] batch) {
-    if (batches.lastIndex() <= fullBatches) {
-      batches.append(fullBatches + 1, batch);
+  public void addOpenBatch(OpenBatch open) {
+    if (batches.lastIndex() <= open.fullBatches()) {
+      batches.append(open.fullBatches() + 1, open.records());
     }
   }
 
@@ -146,7 +151,7 @@ final class LoggedHistory {
   }
 
   /** Returns the ordinal up to which the replica was still copying from its peers, or 0. */
-  long lastWanted() {
+  public long lastWanted() {
     byte[] state = copies.state();
     if (batches.wasDamaged() || copies.wasDamaged()) {
       return Long.MAX_VALUE;
