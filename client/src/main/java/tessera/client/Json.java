@@ -1,11 +1,8 @@
 package tessera.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
-import tessera.client.wire.JsonReader;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * Validates the ids and JSON that are embedded in requests, because a server cannot say which
@@ -44,10 +41,7 @@ final class Json {
     if (hasLoneSurrogate(json)) {
       throw new IllegalArgumentException("the JSON has half of a surrogate pair");
     }
-    byte[] bytes = json.getBytes(UTF_8);
-    var in = new JsonReader(bytes, 0, bytes.length);
-    in.skip();
-    in.expectEnd();
+    JsonInput.read(JsonInput.OF_USER, json, JsonInput::skip);
     return json;
   }
 
@@ -64,14 +58,7 @@ final class Json {
 
   static String quoted(String text) {
     var out = new StringBuilder("\"");
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      if (c < ' ' || c == '"' || c == '\\') {
-        out.append("\\u").append(HexFormat.of().toHexDigits(c));
-      } else {
-        out.append(c);
-      }
-    }
+    JsonStringEncoder.getInstance().quoteAsString(text, out);
     return out.append('"').toString();
   }
 

@@ -1,16 +1,15 @@
 package tessera.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import tessera.client.wire.JsonReader;
+import tools.jackson.core.JsonToken;
 
 /** A parsed answer or event from a server. Absent fields keep their defaults. */
 final class ServerMessage {
@@ -83,23 +82,18 @@ final class ServerMessage {
     return answer;
   }
 
-  static void parse(String json, Consumer<ServerMessage> each) {
-    byte[] bytes = json.getBytes(UTF_8);
-    parse(bytes, 0, bytes.length, each);
-  }
-
   /** Reads one message, or an array of them. */
-  static void parse(byte[] bytes, int from, int to, Consumer<ServerMessage> each) {
-    var in = new JsonReader(bytes, from, to);
-    if (in.peek() == '[') {
-      in.open('[');
-      while (in.hasNext(']')) {
-        each.accept(object(in));
-      }
-    } else {
-      each.accept(object(in));
-    }
-    in.expectEnd();
+  static void parse(String json, Consumer<ServerMessage> each) {
+    JsonInput.read(
+        JsonInput.OF_SERVER,
+        json,
+        in -> {
+          if (in.isAt(JsonToken.START_ARRAY)) {
+            in.forEachItem(() -> each.accept(object(in)));
+          } else {
+            each.accept(object(in));
+          }
+        });
   }
 
   Event.Snapshot toSnapshot() {
@@ -111,35 +105,34 @@ final class ServerMessage {
         board, seq, hash, view, subject, client, n, ops, with, timeMillis, isTimeUncertain);
   }
 
-  private static ServerMessage object(JsonReader in) {
+  private static ServerMessage object(JsonInput in) {
     var message = new ServerMessage();
-    in.open('{');
-    for (String field = in.nextName(); field != null; field = in.nextName()) {
-      if (in.peek() == 'n' && !field.equals("state")) {
-        in.skip(); // A null is an absent field, except that a JSON document can be one.
-      } else {
-        message.read(field, in);
-      }
-    }
+    in.forEachMember(
+        field -> {
+          // A null is an absent field, except that a JSON document can be one.
+          if (!in.isAt(JsonToken.VALUE_NULL) || field.equals("state")) {
+            message.read(field, in);
+          }
+        });
     return message;
   }
 
-  private void read(String field, JsonReader in) {
+  private void read(String field, JsonInput in) {
     switch (field) {
-      case "type" -> type = in.word();
+      case "type" -> type = in.string();
       case "ref" -> ref = in.integer();
-      case "status" -> status = in.word();
+      case "status" -> status = in.string();
       case "reason" -> reason = in.string();
       case "message" -> message = in.string();
       case "retryAfterMs" -> retryAfterMillis = in.integer();
       case "try" -> sooner = in.string();
       case "time" -> timeMillis = in.integer();
-      case "timeUncertain" -> isTimeUncertain = in.verbatim().equals("true");
+      case "timeUncertain" -> isTimeUncertain = in.flag();
       case "expiresAt" -> expiresAtMillis = in.integer();
-      case "seqs" -> seqs = in.integers();
+      case "seqs" -> seqs = fill(new LinkedHashMap<>(), in, JsonInput::integer);
       case "appliedAs" -> appliedN = object(in).n;
-      case "beforeLoss" -> isBeforeLoss = in.verbatim().equals("true");
-      case "follows" -> knowsFollows = in.verbatim().equals("true");
+      case "beforeLoss" -> isBeforeLoss = in.flag();
+      case "follows" -> knowsFollows = in.flag();
       case "board" -> board = in.string();
       case "seq" -> seq = in.integer();
       case "era" -> era = eraIn(in.string());
@@ -159,32 +152,29 @@ final class ServerMessage {
       case "oldestStateSeq" -> oldestStateSeq = in.integer();
       case "next" -> readNext(in);
       case "fromSeq" -> fromSeq = in.integer();
-      case "steps" -> steps = listOf(in, JsonReader::verbatim);
+      case "steps" -> steps = in.list(JsonInput::verbatim);
       case "app" -> app = in.string();
-      case "labels" -> labels = labelsIn(in);
-      case "deleted" -> isDeleted = in.verbatim().equals("true");
+      case "labels" -> labels = fill(new TreeMap<>(), in, JsonInput::string);
+      case "deleted" -> isDeleted = in.flag();
       case "bytes" -> bytes = in.integer();
       case "cursor" -> cursor = in.string();
       case "behind" -> behind = in.integer();
       case "unavailable" -> unavailable = strings(in);
       case "call" -> call = in.verbatim();
-      case "settled" -> isSettled = in.verbatim().equals("true");
-      case "truncated" -> isTruncated = in.verbatim().equals("true");
+      case "settled" -> isSettled = in.flag();
+      case "truncated" -> isTruncated = in.flag();
       case "name" -> name = in.string();
       case "url" -> url = in.string();
       case "events", "servers", "matches" -> parts = objects(in);
-      case "boards" -> parts = in.peek() == '[' ? objects(in) : boards(in);
+      case "boards" -> parts = in.isAt(JsonToken.START_ARRAY) ? objects(in) : boards(in);
       default -> in.skip();
     }
   }
 
-  private static Map<String, String> labelsIn(JsonReader in) {
-    var labels = new TreeMap<String, String>();
-    in.open('{');
-    for (String name = in.nextName(); name != null; name = in.nextName()) {
-      labels.put(name, in.string());
-    }
-    return Collections.unmodifiableMap(labels);
+  private static <T> Map<String, T> fill(
+      Map<String, T> map, JsonInput in, Function<JsonInput, T> value) {
+    in.forEachMember(name -> map.put(name, value.apply(in)));
+    return Collections.unmodifiableMap(map);
   }
 
   /** An era is sent back without escaping. */
@@ -192,52 +182,38 @@ final class ServerMessage {
     return ERA.matcher(text).matches() ? text : "";
   }
 
-  private static List<ServerMessage> objects(JsonReader in) {
-    var objects = new ArrayList<ServerMessage>();
-    in.open('[');
-    while (in.hasNext(']')) {
-      objects.add(object(in));
-    }
-    return objects;
+  private static List<ServerMessage> objects(JsonInput in) {
+    return in.list(ServerMessage::object);
   }
 
   /** A cut gives each board's snapshot, and a placement its roster. */
-  private static List<ServerMessage> boards(JsonReader in) {
+  private static List<ServerMessage> boards(JsonInput in) {
     var boards = new ArrayList<ServerMessage>();
-    in.open('{');
-    for (String id = in.nextName(); id != null; id = in.nextName()) {
-      ServerMessage board;
-      if (in.peek() == '{') {
-        board = object(in);
-      } else {
-        board = new ServerMessage();
-        board.members = strings(in);
-      }
-      board.board = id;
-      boards.add(board);
-    }
+    in.forEachMember(
+        id -> {
+          ServerMessage board;
+          if (in.isAt(JsonToken.START_OBJECT)) {
+            board = object(in);
+          } else {
+            board = new ServerMessage();
+            board.members = strings(in);
+          }
+          board.board = id;
+          boards.add(board);
+        });
     return boards;
   }
 
   /** A history goes on after a number, and a list of boards after a name. */
-  private void readNext(JsonReader in) {
-    if (in.peek() == '"') {
+  private void readNext(JsonInput in) {
+    if (in.isAt(JsonToken.VALUE_STRING)) {
       nextBoard = in.string();
     } else {
       nextSeq = in.integer();
     }
   }
 
-  private static List<String> strings(JsonReader in) {
-    return listOf(in, JsonReader::string);
-  }
-
-  private static List<String> listOf(JsonReader in, Function<JsonReader, String> item) {
-    var strings = new ArrayList<String>();
-    in.open('[');
-    while (in.hasNext(']')) {
-      strings.add(item.apply(in));
-    }
-    return List.copyOf(strings);
+  private static List<String> strings(JsonInput in) {
+    return in.list(JsonInput::string);
   }
 }

@@ -1,43 +1,50 @@
 package tessera.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import tessera.client.wire.WebSocketFrames;
 
 /** A WebSocket to one server, plus HTTP for the requests that the WebSocket API does not offer. */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes the channel.
-final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
-    implements Environment.Connection, WebSocketFrames.Reader {
-  private static final int FIRST_BUFFER_BYTES = 512;
+final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFrame>
+    implements Environment.Connection {
+  /** A board's 16 MiB, with room for JSON's escapes and for whatever shares its frame. */
+  private static final int MAX_MESSAGE_BYTES = 128 << 20;
+
+  private static final int MAX_HANDSHAKE_BYTES = 8 << 10;
+
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(6);
 
   private final LoopEnvironment environment;
   private final URI server;
   private final Environment.Listener listener;
   private final Consumer<ServerMessage> receiver;
-  private final Runnable writer = this::write;
+  private final Runnable flusher = this::flush;
   private final Channel channel;
-  private final WebSocketFrames frames = new WebSocketFrames(this);
 
-  /** The output of this event-loop iteration, which is flushed in one write at its end. */
-  private @Nullable ByteBuf unwritten;
+  /** What is sent in one turn of the event loop is flushed together, at its end. */
+  private boolean isFlushDue;
+
+  private boolean hasFailed;
 
   /** How many whole texts have arrived. */
   private long texts;
@@ -52,7 +59,13 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
             .group(environment.loop())
             .channel(environment.transport().channelType())
             .option(ChannelOption.TCP_NODELAY, true)
-            .handler(environment.transport().isSecure() ? behindTls() : this)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel made) {
+                    addHandlers(made.pipeline());
+                  }
+                })
             .connect(server.getHost(), server.getPort());
     this.channel = connecting.channel();
     connecting.addListener(
@@ -65,36 +78,52 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
         });
   }
 
-  private ChannelHandler behindTls() {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel made) {
-        made.pipeline().addLast(environment.transport().tlsTo(server), SocketConnection.this);
+  private void addHandlers(ChannelPipeline pipeline) {
+    if (environment.transport().isSecure()) {
+      pipeline.addLast(environment.transport().tlsTo(server));
+    }
+    var protocol =
+        WebSocketClientProtocolConfig.newBuilder()
+            .webSocketUri(server + "/v1/ws")
+            .generateOriginHeader(false)
+            .maxFramePayloadLength(MAX_MESSAGE_BYTES)
+            .withUTF8Validator(false)
+            .sendCloseFrame(null) // A server that is given up may never take one.
+            .handshakeTimeoutMillis(Integer.MAX_VALUE) // The link judges silences.
+            .build();
+    pipeline.addLast(
+        new PartialMessages(),
+        new HttpClientCodec(),
+        new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
+        new WebSocketClientProtocolHandler(protocol),
+        new WebSocketFrameAggregator(MAX_MESSAGE_BYTES),
+        this);
+  }
+
+  /** Reports bytes that complete no message, since they show that the server is alive. */
+  private final class PartialMessages extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      long textsBefore = texts;
+      context.fireChannelRead(bytes);
+      if (texts == textsBefore && !hasFailed) {
+        listener.onPartialMessage();
       }
-    };
+    }
   }
 
   @Override
   public void send(String json) {
-    send(WebSocketFrames.TEXT, json.getBytes(UTF_8));
+    if (!isFlushDue) {
+      isFlushDue = true;
+      environment.loop().execute(flusher);
+    }
+    channel.write(new TextWebSocketFrame(json), channel.voidPromise());
   }
 
-  private void send(int opcode, byte[] payload) {
-    ByteBuf buffer = unwritten;
-    if (buffer == null) {
-      environment.loop().execute(writer);
-      buffer = channel.alloc().directBuffer(FIRST_BUFFER_BYTES);
-      unwritten = buffer;
-    }
-    WebSocketFrames.write(buffer, opcode, payload);
-  }
-
-  private void write() {
-    ByteBuf buffer = unwritten;
-    unwritten = null;
-    if (buffer != null) {
-      channel.writeAndFlush(buffer, channel.voidPromise());
-    }
+  private void flush() {
+    isFlushDue = false;
+    channel.flush();
   }
 
   @Override
@@ -147,40 +176,24 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
-    String request = frames.upgrade(server.getAuthority(), server.getRawPath() + "/v1/ws");
-    context.writeAndFlush(ByteBufUtil.writeAscii(context.alloc(), request));
-  }
-
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-    long textsBefore = texts;
-    frames.onBytes(bytes);
-    if (texts == textsBefore) {
-      listener.onPartialMessage();
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
+      hello();
     }
   }
 
   @Override
-  public void onOpen() {
-    hello();
+  protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
+    if (!hasFailed) {
+      texts++;
+      ServerMessage.parse(frame.text(), receiver);
+    }
   }
 
   @Override
   public void hello() {
     String token = Json.quoted(environment.transport().currentToken());
     send("{\"type\":\"hello\",\"ref\":" + ServerLink.HELLO_REF + ",\"token\":" + token + '}');
-  }
-
-  @Override
-  public void onText(byte[] bytes, int from, int to) {
-    texts++;
-    ServerMessage.parse(bytes, from, to, receiver);
-  }
-
-  @Override
-  public void onPing(byte[] payload) {
-    send(WebSocketFrames.PONG, payload);
   }
 
   @Override
@@ -193,6 +206,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
    */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    hasFailed = true;
     listener.onClosed(cause.toString());
   }
 }

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import tessera.client.wire.JsonReader;
+import tessera.bench.wire.JsonReader;
 
 /** One connection of a {@link LeanPlanner}, with its requests and its watches. */
 final class LeanLink extends LeanSocket {

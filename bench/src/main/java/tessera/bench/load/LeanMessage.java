@@ -3,8 +3,8 @@ package tessera.bench.load;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tessera.bench.wire.JsonReader;
 import tessera.client.Event;
-import tessera.client.wire.JsonReader;
 
 /**
  * The fields of an answer or an event that the checks read. The others must be valid JSON, but are

@@ -18,7 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
-import tessera.client.wire.WebSocketFrames;
+import tessera.bench.wire.WebSocketFrames;
 
 /**
  * A plaintext WebSocket that sits directly on an event loop's epoll set. With thousands of

@@ -1,11 +1,10 @@
-package tessera.client;
+package tessera.bench.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import tessera.client.wire.JsonReader;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -37,15 +36,13 @@ final class JsonReaderTest {
   }
 
   @Test
-  void stringsSurviveEitherSidesEscapes() {
+  void stringsSurviveTheirEscapes() {
     for (int i = 0; i < 2_000; i++) {
       String text = randomText(random.nextInt(30));
       byte[] theirs = JsonMapper.shared().writeValueAsBytes(text);
-      byte[] ours = Json.quoted(text).getBytes(UTF_8);
 
       assertThat(new JsonReader(theirs, 0, theirs.length).string()).isEqualTo(text);
-      assertThat(new JsonReader(ours, 0, ours.length).word()).isEqualTo(text);
-      assertThat(JsonMapper.shared().readValue(ours, String.class)).isEqualTo(text);
+      assertThat(new JsonReader(theirs, 0, theirs.length).word()).isEqualTo(text);
     }
   }
 
@@ -57,7 +54,11 @@ final class JsonReaderTest {
 
   private static boolean isAccepted(String json) {
     try {
-      return Json.checked(json, '[').equals(json);
+      byte[] bytes = json.getBytes(UTF_8);
+      var in = new JsonReader(bytes, 0, bytes.length);
+      in.skip();
+      in.expectEnd();
+      return true;
     } catch (IllegalArgumentException e) {
       return false;
     }

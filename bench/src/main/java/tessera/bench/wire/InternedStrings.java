@@ -1,4 +1,4 @@
-package tessera.client.wire;
+package tessera.bench.wire;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 

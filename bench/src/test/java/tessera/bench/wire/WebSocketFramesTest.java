@@ -1,4 +1,4 @@
-package tessera.client;
+package tessera.bench.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.client.wire.WebSocketFrames;
 
 /** Tests the WebSocket framing against Netty's codec, which acts as the server. */
 final class WebSocketFramesTest implements WebSocketFrames.Reader {
