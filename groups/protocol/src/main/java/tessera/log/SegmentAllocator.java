@@ -148,7 +148,7 @@ final class SegmentAllocator {
     isMoving = false;
   }
 
-  /** Returns the least room with which every segment can be freed, or 0 in an earlier format. */
+  /** Returns the least room with which every segment can be freed. */
   long evacuationBytes() {
     return evacuationBytes;
   }
