@@ -14,7 +14,6 @@ import tessera.api.KeptCopyName;
 import tessera.api.RestoreImage;
 import tessera.api.StateDigest;
 import tessera.app.App;
-import tessera.app.Format7Hash;
 import tessera.app.Hold;
 import tessera.app.ReusedNames;
 import tessera.app.State;
@@ -24,6 +23,7 @@ import tessera.board.machine.WatermarkBudget;
 import tessera.guard.AppFailure;
 import tessera.guard.GuardedApp;
 import tessera.guard.GuardedState;
+import tessera.migration.ReplayRules;
 
 /** A completed backup, from which each board can be rebuilt as it was at the cut. */
 public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records, List<App> apps) {
@@ -177,7 +177,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
           apply(edit, state);
           if (recordsAfterSeq == NEVER
               && state instanceof ReusedNames
-              && !Format7Hash.matches(state, edit.hash())) {
+              && !ReplayRules.hasHashOfAnyFormat(state, edit.hash())) {
             return rollForward(board, app, seq);
           }
           requireHash(state, edit.hash(), ++seq);
@@ -208,7 +208,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   }
 
   private static void requireHash(State state, StateHash hash, long seq) {
-    if (!Format7Hash.matches(state, hash)) {
+    if (!ReplayRules.hasHashOfAnyFormat(state, hash)) {
       throw new BackupException("its hash at seq " + seq + " is " + state.hash() + ", not " + hash);
     }
   }

@@ -8,7 +8,6 @@ import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.RestoreImage;
 import tessera.app.App;
-import tessera.app.Format7Hash;
 import tessera.app.State;
 import tessera.base.ByteSource;
 import tessera.base.Decoder;
@@ -21,6 +20,7 @@ import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
 import tessera.board.machine.PreparedEdit;
+import tessera.migration.ReplayRules;
 
 /**
  * Collects a restored board's {@link RestoreImage}, which is too large for one message, and
@@ -138,7 +138,7 @@ public final class RestoreUpload {
     try {
       RestoreImage whole = RestoreImage.fromBytes(image.open().readAll());
       State state = named.restore(whole.state());
-      if (whole.seq() < 0 || !Format7Hash.matches(state, whole.hash())) {
+      if (whole.seq() < 0 || !ReplayRules.hasHashOfAnyFormat(state, whole.hash())) {
         return null;
       }
       var content = new BoardContent(board, named, state, whole.seq(), observer);

@@ -26,6 +26,11 @@ public enum ReplayRules {
     return format >= PRESENT_FORMAT ? PRESENT : format == 6 ? FORMAT_6 : FORMAT_7;
   }
 
+  /** Checks a state against the hash in a backup, which any release may have made. */
+  public static boolean hasHashOfAnyFormat(State state, StateHash hash) {
+    return Format7Hash.matches(state, hash);
+  }
+
   public boolean hasRisingFloor() {
     return this == FORMAT_6;
   }
