@@ -30,6 +30,7 @@
 - [The directory of boards, and creating a board exactly once](directory-and-founding.md)
 - [The directory after it has lost edits](directory-eras.md)
 - [Dividing the heap once](dividing-the-heap.md)
+- [Dropping live upgrades from format 11](dropping-format-11.md)
 - [The time of an edit](edit-times.md)
 - [Who sends an edit that is in the browser's store](edits-in-shared-tabs.md)
 - [The replay log of a user's app has every call](exact-replay.md)
