@@ -92,7 +92,7 @@ function describe(server: string, edit: SlowEdit): string {
   return [
     `At ${new Date(edit.time).toLocaleTimeString()} on ${server},`,
     `it mostly waited for ${CAUSES[stage] ?? stage}.`,
-    edit.waitedFor && `${edit.waitedFor} answered last.`,
+    edit.waitedFor && `It waited for ${edit.waitedFor}.`,
     !edit.confirmed && "It was not confirmed.",
   ]
     .filter(Boolean)

@@ -22,6 +22,9 @@ public final class WaitTracer {
 
     public long safeNanos = NOT_YET;
 
+    /** The sequencer at the time of {@link #loggedNanos}, or null if that was this server. */
+    public @Nullable ServerId sequencer;
+
     /** The member whose report made it safe, or null if this server's own sync did. */
     public @Nullable ServerId lastMember;
 

@@ -474,7 +474,11 @@ public final class OrderedMulticast {
         viewMembers.set(message.sender(), LOGGED_SEQ, message.multicast().seq());
         safety.onAwaited(message.sender(), position);
         if (message.sender() == viewMembers.own()) {
-          pendingMulticasts.times().onLogged(message.multicast().seq(), position);
+          var orderer =
+              groupLog.sequencer() == viewMembers.own()
+                  ? null
+                  : viewMembers.member(groupLog.sequencer()).server();
+          pendingMulticasts.times().onLogged(message.multicast().seq(), position, orderer);
           safety.stamp(pendingMulticasts.times());
         }
       }

@@ -41,8 +41,9 @@ public final class MulticastTimes {
     unsafe = unsafe == null ? entry : unsafe;
   }
 
-  public void onLogged(long seq, long position) {
+  public void onLogged(long seq, long position, @Nullable ServerId sequencer) {
     for (; unlogged != null && unlogged.seq <= seq; unlogged = unlogged.next) {
+      unlogged.sequencer = sequencer;
       unlogged.position = position;
       unlogged.loggedNanos = tracer.nanos();
     }

@@ -19,8 +19,8 @@ final class MulticastTimesTest {
   void eachMessageKeepsTheTimeAtWhichItsOwnPositionPassedEachStep() {
     at(1, () -> times.onSent(7));
     at(2, () -> times.onSent(8));
-    at(3, () -> times.onLogged(7, 70));
-    at(4, () -> times.onLogged(8, 72));
+    at(3, () -> times.onLogged(7, 70, PEER));
+    at(4, () -> times.onLogged(8, 72, PEER));
     at(5, () -> times.onSynced(71));
     at(6, () -> times.onSafe(70, PEER));
     at(7, () -> times.onSynced(72));
@@ -30,6 +30,7 @@ final class MulticastTimesTest {
     WaitTracer.Steps second = deliver();
 
     assertThat(stampsOf(first)).containsExactly(1L, 3L, 5L, 6L);
+    assertThat(first.sequencer).isEqualTo(PEER);
     assertThat(first.lastMember).isEqualTo(PEER);
     assertThat(stampsOf(second)).containsExactly(2L, 4L, 7L, 8L);
     assertThat(second.lastMember).isNull();
@@ -39,13 +40,13 @@ final class MulticastTimesTest {
   @Test
   void aMessageThatIsDeliveredBeforeItsSyncDoesNotHoldUpTheStampsOfTheNext() {
     at(1, () -> times.onSent(1));
-    at(2, () -> times.onLogged(1, 10));
+    at(2, () -> times.onLogged(1, 10, PEER));
     at(3, () -> times.onSafe(10, PEER));
     assertThat(stampsOf(deliver())).containsExactly(1L, 2L, NOT_YET, 3L);
 
     at(4, () -> times.onSent(2));
     at(5, () -> times.onSynced(10));
-    at(6, () -> times.onLogged(2, 11));
+    at(6, () -> times.onLogged(2, 11, PEER));
     at(7, () -> times.onSynced(11));
 
     assertThat(stampsOf(deliver())).containsExactly(4L, 6L, 7L, NOT_YET);
@@ -56,8 +57,8 @@ final class MulticastTimesTest {
     at(1, () -> times.onSent(1));
     times.onNewView();
     at(2, () -> times.onSent(2));
-    at(3, () -> times.onLogged(1, 20));
-    at(4, () -> times.onLogged(2, 21));
+    at(3, () -> times.onLogged(1, 20, PEER));
+    at(4, () -> times.onLogged(2, 21, PEER));
 
     assertThat(deliver().spansViews).isTrue();
     WaitTracer.Steps later = deliver();

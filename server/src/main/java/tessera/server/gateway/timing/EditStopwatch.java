@@ -73,9 +73,16 @@ public final class EditStopwatch implements Consumer<Reply> {
     return answer instanceof Answer.Confirmed;
   }
 
-  /** Returns the server whose message ended the wait, or null if it was this one's own doing. */
+  /** Returns the server for which the edit waited longest, or null if that was this one. */
   @Nullable ServerId awaited() {
-    return steps == null ? answerer : steps.lastMember;
+    if (steps == null) {
+      return answerer;
+    }
+    // The member that answers last may only have been waiting for a late sequencer too.
+    boolean wasOrderedLate =
+        steps.safeNanos != WaitTracer.NOT_YET
+            && steps.loggedNanos - steps.sentNanos > steps.safeNanos - steps.loggedNanos;
+    return wasOrderedLate ? steps.sequencer : steps.lastMember;
   }
 
   /** Writes the time in each {@link Stage} into an array of zeros. */

@@ -49,7 +49,7 @@ public final class ServerEditTimes {
           edit.board(),
           edit.micros() / 1_000,
           edit.longestStage().meaning(),
-          edit.awaited() == null ? "" : " (" + edit.awaited().host().name() + " answered last)");
+          edit.awaited() == null ? "" : " (it waited for " + edit.awaited().host().name() + ")");
     }
   }
 }

@@ -9,7 +9,7 @@ import tessera.base.ServerId;
  * One of a server's slowest edits.
  *
  * @param timeMillis when it was answered, in Unix time
- * @param awaited the server whose message ended its wait, if that was another
+ * @param awaited the server for which it waited longest, if that was another
  * @param stageMicros its time in each {@link Stage}
  */
 record SlowEdit(

@@ -46,6 +46,17 @@ final class EditTimesTest {
   }
 
   @Test
+  void aLateSequencerIsNamedInsteadOfTheMemberThatAnsweredLast() {
+    WaitTracer.Steps steps = steps(0, 130, 133, 134, "s3");
+    steps.sequencer = new ServerId("s2");
+    tracer.setDelivered(steps);
+
+    edit("north", 0, 0, 135, 135, CONFIRMED);
+
+    assertThat(summarySince(0).path("slowest").get(0).path("waitedFor").asString()).isEqualTo("s2");
+  }
+
+  @Test
   void theDiskIsNotBlamedForAnEditThatOthersMadeSafeFirst() {
     tracer.setDelivered(steps(0, 0, 9, 4, "s2"));
 
