@@ -80,17 +80,20 @@ final class RemoteOptions {
     return tokenWith(System.getenv());
   }
 
-  /** A flag beats both variables, so that a narrow token never acts with the secret's rights. */
+  /**
+   * A flag beats the variables, and otherwise a token beats the secret, so that a narrow token
+   * never acts with the secret's rights.
+   */
   String tokenWith(Map<String, String> environment) {
     String secretVariable = environment.getOrDefault("TESSERA_SECRET_FILE", "");
     String tokenVariable = environment.getOrDefault("TESSERA_TOKEN", "");
     if (token != null) {
       return checked(token);
+    } else if (secretFile == null && !tokenVariable.isBlank()) {
+      return checked(tokenVariable);
     } else if (secretFile != null || !secretVariable.isBlank()) {
       Path file = secretFile != null ? secretFile : Path.of(secretVariable);
       return TokenCommand.operatorToken(SecretFile.read(file), Duration.ofDays(1));
-    } else if (!tokenVariable.isBlank()) {
-      return checked(tokenVariable);
     }
     throw new StartupException("give --secret-file, or a --token");
   }

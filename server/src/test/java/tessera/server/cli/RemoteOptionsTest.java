@@ -17,6 +17,13 @@ final class RemoteOptionsTest {
   }
 
   @Test
+  void soDoesATokenInTheEnvironment() {
+    assertThat(
+            options.tokenWith(Map.of("TESSERA_SECRET_FILE", "secret", "TESSERA_TOKEN", "narrow")))
+        .isEqualTo("narrow");
+  }
+
+  @Test
   void aTokenMayEndAsALineOfAFileDoes() {
     assertThat(options.tokenWith(Map.of("TESSERA_TOKEN", "a.b.c\r\n"))).isEqualTo("a.b.c");
   }
