@@ -268,7 +268,7 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
         Answer.Invalid.Reason.NOT_POSSIBLE,
         "a board "
             + board
-            + " was deleted, and a client that was away would take a new one for it; choose another name");
+            + " was deleted for good, and a client that was away would take a new one for it; choose another name");
   }
 
   private static Answer.Invalid malformed(String message) {
