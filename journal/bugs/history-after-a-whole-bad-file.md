@@ -39,7 +39,4 @@ Until that is done, the replica tells peers that it is still copying. If it said
 
 The change broke a passing scenario, and so showed an older bug that lost confirmed edits. A replica in an image was passed over if a later image had it intact, even in a new era. So any further damage between `accept-loss` and the recovery, or even a first write to a new ledger of the archive, meant that no kept copy was made. Only a later image of the same era counts now (`RecoveredSectorsAfterLossTest.alsoIfFurtherSectorsHaveFailedInTheNewEra`).
 
-## What is left
-
-The spared history has one owner too. If the survivor restarts with recovered sectors before it has copied that history, the kept copy gets all of it, and the board reports the rest as a gap, although it can be read in the copy.
-If the survivor is itself declared lost in that time, the edits that it had not copied are dropped. We know both only from reading. The copy runs from the server's own disk, as soon as the board works.
+The spared history has one owner too, which left two more ways to lose it. Both ended when [history came to be taken back from kept copies](../decisions/history-from-kept-copies.md).

@@ -16,7 +16,7 @@ Such a replica draws and supports no conclusion. As a copier it marks nothing as
 
 The copy waits a second, so that an ordinary join does not share its links with the history, and begins at once when the replica has caught up. What that second gains was not measured.
 
-We could instead refill a history from the kept copies of servers that return. That helps only if they do return, so it was not built.
+A history is also [refilled from the kept copies](../decisions/history-from-kept-copies.md) of servers that return. That alone would not do, since they may never return.
 
 ## A wrong guess
 
@@ -24,6 +24,6 @@ A donor that had restarted gave 157 of 160 edits, and we took the rest for edits
 
 ## What is left
 
-- The gap remains if the only holders are lost before the copy ends.
+- The gap remains if the only holders are lost before the copy ends, until one of them returns.
 - The simulator excuses such a gap only on a board where a replica still lacked history when it crashed, or was parted from all its peers, within two seconds of a snapshot (`InterruptedCopies`). It excuses no board on which a replica has let those seconds pass beside a peer. It does not match the gap's edits with that snapshot. Our first version let the loss of any one peer suffice, and so excused the very bug, which only a run with the former copier showed.
 - Until an upgrade to format 13 is finalized, a donor that is itself catching up gives nothing, because a copier's request looks like any other read by a peer.

@@ -19,7 +19,7 @@ Each area of fixes since `7e778559` was tested by a model that had not written i
 All of these are fixed, except where the line says otherwise.
 
 - `server remove` of a dead server succeeded before its kept copies had been duplicated again, so removing three holders in turn lost a copy.
-- A kept copy from recovered sectors lost its history in a race. Another case of that kind is [still open](../bugs/history-after-a-whole-bad-file.md#what-is-left).
+- A kept copy from recovered sectors lost its history in a race. Another case of that kind is [still open](../bugs/history-after-a-whole-bad-file.md).
 - After a restore, a late copy of a rejected edit was applied. That is narrowed to copies without `at`, or from the last 5 s.
 - After `restore --keep-seqs`, a client that had seen nothing beyond the backup never learned the new era.
 - One board that failed its check, or whose deletion was waiting, failed a whole backup.

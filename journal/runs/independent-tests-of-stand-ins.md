@@ -36,7 +36,7 @@ The absentee was left with the last history, by deleting the files of both other
 
 A dead member leaves a roster only once a majority of the next one has the whole history. The group enforces that, but the directory forgot an absentee without asking the group. A board now reports when no majority has the whole history (`HistoryReporter`), and its absentees then keep their places. The report takes a second or two, so a history that is lost within that time before a drain or a replacement is not covered.
 
-A drained absentee cannot join a roster, so its drain waits until the operator cancels it. Letting it hand over its history without a replica would end that wait, but needs a new way to read a history. The last row of the table stays a [known issue](../../docs/known-issues.md#lost-history-and-audit-records).
+A drained absentee cannot join a roster, so its drain waits until the operator cancels it. Letting it hand over its history without a replica would end that wait, but needs a new way to read a history. In the last row of the table, the board now [takes its history back](../decisions/history-from-kept-copies.md).
 
 ## A stall of 15 s that had nothing to do with stand-ins
 

@@ -271,6 +271,16 @@ public sealed interface Command extends Request {
   /** Asks for the {@link Report.Sites} of the servers that may have a kept copy. */
   record LocateCopy(String board) implements Inquiry {}
 
+  /** Asks for the {@link Report.Copies} that are on record for a board. */
+  record FindCopies(String board) implements Inquiry {}
+
+  /**
+   * Asks a kept copy for the first {@link Answer.Edits} that it has between two {@code seq}s, with
+   * their bases. It gives only edits that are also those of the board with this origin and era.
+   */
+  record BorrowEdits(String board, long origin, String era, long after, long last)
+      implements Inquiry {}
+
   /**
    * Asks the directory itself whether there is no such kept copy, given that these servers lack it.
    * If that is not certain, the answer is a refusal.

@@ -331,11 +331,7 @@ public final class ArchiveStream {
 
   /** Returns the lowest ordinal after which all entries up to this one are held. */
   public long heldAfter(long ordinal) {
-    return held().ranges().stream()
-        .filter(range -> range.after() < ordinal && ordinal <= range.last())
-        .mapToLong(Ranges.Range::after)
-        .findAny()
-        .orElse(ordinal);
+    return held().runEndingAt(ordinal);
   }
 
   /** Takes the entries of another stream in place of its own, and leaves that one blank. */
@@ -471,7 +467,7 @@ public final class ArchiveStream {
     return Ranges.of(floor, Math.max(last, elsewhereThrough));
   }
 
-  private Ranges held() {
+  public Ranges held() {
     return Ranges.of(floor, last).minus(absent());
   }
 

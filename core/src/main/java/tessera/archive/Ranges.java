@@ -33,6 +33,15 @@ public record Ranges(List<Range> ranges) {
     return isEmpty() || ranges.get(0).after > 0 ? 0 : ranges.get(0).last;
   }
 
+  /** Returns the lowest ordinal after which all up to this one are in this set. */
+  public long runEndingAt(long ordinal) {
+    return ranges.stream()
+        .filter(range -> range.after < ordinal && ordinal <= range.last)
+        .mapToLong(Range::after)
+        .findAny()
+        .orElse(ordinal);
+  }
+
   public Ranges minus(Ranges other) {
     Ranges rest = this;
     for (Range range : other.ranges) {

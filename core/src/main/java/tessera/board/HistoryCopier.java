@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
+import tessera.api.Command;
+import tessera.api.EraId;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.archive.Archive;
@@ -27,6 +29,8 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.EditHistory;
 import tessera.board.history.HistoryPage;
+import tessera.board.history.Origin;
+import tessera.board.machine.SeqJumps;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
@@ -37,9 +41,10 @@ import tessera.runtime.Clock;
  * has been replaced.
  *
  * <p>A copy goes over all that is missing in passes, and is never given up. Edits that every other
- * member has said that it lacks are <em>lost</em>: nobody waits for them any more, but they are
- * still asked for now and then. A member that is silent may have them, however long that lasts. It
- * is passed over only if they have expired, or more members than are silent have discarded them.
+ * member has said that it lacks, and that no kept copy lends, are <em>lost</em>: nobody waits for
+ * them any more, but they are still asked for now and then. A member that is silent may have them,
+ * however long that lasts. It is passed over only if they have expired, or more members than are
+ * silent have discarded them.
  *
  * <p>A replica that is catching up copies too, since it may never meet a majority. It only takes
  * what its peers give, and leaves every conclusion from a lack until it has caught up.
@@ -57,6 +62,11 @@ public final class HistoryCopier {
         Request.HistoryCopy request,
         long deadlineNanos,
         Consumer<Answer> answer);
+  }
+
+  /** Asks the kept copies of the board that the wish names, and answers exactly once. */
+  public interface Lender {
+    void lend(Command.BorrowEdits wish, Consumer<Answer> answer);
   }
 
   /** What the fleet's plan for a board means for its history. */
@@ -117,6 +127,7 @@ public final class HistoryCopier {
   private final Queue<Copy> due = new ArrayDeque<>();
   private int running;
   private Runnable listener = () -> {};
+  private Lender lender = (wish, answer) -> answer.accept(new Answer.Edits(List.of()));
 
   /** Create it before any listener of the table that asks whether it {@link #isBusy}. */
   public HistoryCopier(
@@ -145,6 +156,10 @@ public final class HistoryCopier {
   /** The listener is called when a copy has ended. */
   public void setListener(Runnable listener) {
     this.listener = listener;
+  }
+
+  public void useLender(Lender lender) {
+    this.lender = lender;
   }
 
   /** Returns the first stretches of edits that this replica has found to be lost. */
@@ -420,7 +435,9 @@ public final class HistoryCopier {
       starter.setWithin(0);
     }
 
-    /** Asks one peer after another for a page, and at last this replica's own disk. */
+    /**
+     * Asks one peer after another for a page, and at last this replica's disk and the kept copies.
+     */
     private final class Inquiry {
       private final Request.HistoryCopy request;
       private final long after;
@@ -529,8 +546,10 @@ public final class HistoryCopier {
         pagesAtOnce = 1;
         if (fetchedBytes > 0) {
           onCopied(fetchedBytes); // Later pages have arrived, so the lack may be a smaller one.
-        } else if (!mayConclude || (silent > 0 && discarders <= silent && !isExpired)) {
+        } else if (!mayConclude) {
           skipThrough(lackingThrough);
+        } else if (silent > 0 && discarders <= silent && !isExpired) {
+          onSilence();
         } else {
           history.salvage(after, lackingThrough, this::onSalvaged);
         }
@@ -542,12 +561,61 @@ public final class HistoryCopier {
         }
         if (outcome == HistoryPage.Outcome.FOUND) {
           onCopied(0);
-          return;
-        } else if (outcome == HistoryPage.Outcome.MISSING
-            && isExpired
-            && history.beginsAfter(after)) {
+        } else if (outcome != HistoryPage.Outcome.MISSING) {
+          skipThrough(lackingThrough);
+        } else {
+          borrowOr(this::conclude);
+        }
+      }
+
+      /** Silence is common, and kept copies are rare unless the board has been through a loss. */
+      private void onSilence() {
+        if (board.group().roster().era() > 0) {
+          borrowOr(() -> skipThrough(lackingThrough));
+        } else {
+          skipThrough(lackingThrough);
+        }
+      }
+
+      private void borrowOr(Runnable otherwise) {
+        if (discarders == 0 && history.origin() != Origin.NONE) {
+          borrowAfter(after, otherwise);
+        } else {
+          otherwise.run();
+        }
+      }
+
+      /** Asks for one stretch between two gaps of the {@code seq} after another. */
+      private void borrowAfter(long ordinal, Runnable otherwise) {
+        SeqJumps jumps = board.jumps();
+        long afterSeq = jumps.seqOf(ordinal + 1) - 1;
+        long lastSeq = Math.min(jumps.seqOf(lackingThrough), jumps.nextGapFrom(afterSeq + 1));
+        EraId era = board.machine().eraId();
+        lender.lend(
+            new Command.BorrowEdits(
+                board.name(), history.origin(), era.toString(), afterSeq, lastSeq),
+            answer -> {
+              if (!isCurrent()) {
+                return;
+              }
+              List<Entry> entries = history.entriesIn(answer, afterSeq, lastSeq);
+              if (!era.equals(board.machine().eraId())) {
+                skipThrough(lackingThrough);
+              } else if (!entries.isEmpty()) {
+                take(answer, entries);
+                onCopied(fetchedBytes);
+              } else if (ordinal + lastSeq - afterSeq < lackingThrough) {
+                borrowAfter(ordinal + lastSeq - afterSeq, otherwise);
+              } else {
+                otherwise.run();
+              }
+            });
+      }
+
+      private void conclude() {
+        if (isExpired && history.beginsAfter(after)) {
           history.expireThrough(lackingThrough);
-        } else if (outcome == HistoryPage.Outcome.MISSING) {
+        } else {
           history.onLackingEverywhere(after, lackingThrough, discarders > 0);
         }
         skipThrough(lackingThrough);

@@ -20,6 +20,7 @@ import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
 import tessera.board.machine.PreparedEdit;
+import tessera.board.machine.SeqJumps;
 import tessera.migration.ReplayRules;
 
 /**
@@ -188,7 +189,7 @@ public final class RestoreUpload {
 
   /** Reads the rest of the snapshot of a board that is not created. */
   static @Nullable RestoreUpload readUncreated(Decoder in, long format) {
-    EditHistory.skip(in, format);
+    EditHistory.skip(in, format, new SeqJumps());
     return read(in);
   }
 }

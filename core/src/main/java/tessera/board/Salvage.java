@@ -2,6 +2,7 @@ package tessera.board;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import tessera.app.App;
 import tessera.base.Decoder;
 import tessera.base.Formats;
 import tessera.board.history.EditHistory;
+import tessera.board.history.Origin;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
@@ -50,13 +52,20 @@ public final class Salvage {
   private final AppRegistry apps;
   private final SetAsideReader reader;
   private final BoardContent.Observer observer;
-  private SeqJumps jumps = new SeqJumps();
+  private final SeqJumps jumps = new SeqJumps();
   private @Nullable BoardStateMachine machine;
   private @Nullable RestoreUpload upload;
   private long view;
   private int era;
   private long firstSeq;
   private boolean mayHaveEarlierEdits;
+  private long origin = Origin.NONE;
+  private long safeSeq;
+
+  /** The messages that have changed the {@code seq}, and are not known to be safe yet. */
+  private final ArrayDeque<Step> unsure = new ArrayDeque<>();
+
+  private record Step(long position, long seq) {}
 
   /**
    * Prepares to take the copy through its {@link #reader}.
@@ -108,6 +117,19 @@ public final class Salvage {
     return jumps;
   }
 
+  /** See {@link Origin}. */
+  public long origin() {
+    return origin;
+  }
+
+  /** Returns how far the edits are known to be safe. A view change may have dropped later ones. */
+  public long safeSeq() {
+    while (!unsure.isEmpty() && unsure.getFirst().position() <= reader.safePosition()) {
+      safeSeq = unsure.removeFirst().seq();
+    }
+    return safeSeq;
+  }
+
   /** Whether the replay began from a checkpoint or a backup that had edits in it. */
   public boolean mayHaveEarlierEdits() {
     return mayHaveEarlierEdits;
@@ -149,10 +171,12 @@ public final class Salvage {
     if (in.flag()) {
       BoardStateMachine restored =
           BoardStateMachine.read(BoardContent.read(in, apps, observer), in, format, unused -> {});
-      jumps = EditHistory.skip(in, format);
+      origin = EditHistory.skip(in, format, jumps);
       begin(restored);
+      // A survivor may have applied more than this while it awaited its era.
+      safeSeq = format >= Formats.FIRST_VERSIONED ? in.number() : firstSeq;
     } else {
-      jumps = EditHistory.skip(in, format);
+      EditHistory.skip(in, format, jumps);
       upload = RestoreUpload.read(in);
     }
   }
@@ -169,6 +193,9 @@ public final class Salvage {
         machine.onSkip(skip, jumps);
       } else {
         machine.deliver(message, position);
+        if (machine.content().seq() > safeSeq()) {
+          unsure.add(new Step(position, machine.content().seq()));
+        }
       }
     }
   }
@@ -236,6 +263,7 @@ public final class Salvage {
 
     @Override
     public void onApplied(BoardContent content, EditPart part) {
+      origin = origin != Origin.NONE ? origin : Origin.of(content, part);
       edits.accept(
           part.toEvent(
               content.name(),

@@ -588,6 +588,11 @@ public final class Directory implements State, StreamedState, EraAware {
     return copies.isDeleted(name) ? List.of() : copies.rowsOf(name);
   }
 
+  /** Returns those of the {@link #keptCopies} that were made of this board. */
+  public List<Report.KeptCopy> keptCopiesOf(String board) {
+    return copies.rowsFrom(board).stream().filter(it -> !copies.isDeleted(it.board())).toList();
+  }
+
   /** Counts the deleted ones too, of which that server may not have heard. */
   public long keptCopiesRecordedOn(ServerId host) {
     return copies.all().stream().filter(copy -> copy.server().sameHost(host)).count();

@@ -1,8 +1,11 @@
 package tessera.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Report;
@@ -15,6 +18,7 @@ import tessera.base.ServerId;
  */
 final class RecordedCopies {
   private final TreeMap<String, Report.KeptCopy> rows = new TreeMap<>();
+  private final TreeSet<String> keysByOriginal = new TreeSet<>();
   private final SerializedTable serialized = new SerializedTable();
 
   Optional<Rejection> record(DirectoryChange.RecordCopies report, @Nullable FleetPosition sender) {
@@ -61,13 +65,27 @@ final class RecordedCopies {
     return List.copyOf(rows.subMap(name + " ", name + "!").values());
   }
 
+  /** Returns the rows of the copies that were made of this board. */
+  List<Report.KeptCopy> rowsFrom(String original) {
+    return keysByOriginal.subSet(original + " ", original + "!").stream()
+        .map(key -> requireNonNull(rows.get(key.substring(original.length() + 1))))
+        .toList();
+  }
+
+  private void unindex(Report.@Nullable KeptCopy row) {
+    if (row != null) {
+      keysByOriginal.remove(row.original() + " " + keyOf(row));
+    }
+  }
+
   private void remove(Report.KeptCopy copy) {
-    rows.remove(keyOf(copy));
+    unindex(rows.remove(keyOf(copy)));
     serialized.put(keyOf(copy), null);
   }
 
   void add(Report.KeptCopy copy) {
-    rows.put(keyOf(copy), copy);
+    unindex(rows.put(keyOf(copy), copy));
+    keysByOriginal.add(copy.original() + " " + keyOf(copy));
     serialized.put(keyOf(copy), copy);
   }
 

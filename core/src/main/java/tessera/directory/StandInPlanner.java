@@ -43,6 +43,10 @@ record StandInPlanner(LoadIndex loads) {
                 || (!intended.contains(load) && load.host.hasOneOf(intended)));
     var others = new ArrayList<>(intended);
     others.removeIf(load -> regulars.contains(load) || !mayStay.test(load));
+    // A lost server may not be reported down yet. As a regular, it would be awaited for its
+    // history.
+    others.removeIf(
+        load -> board.roster().lost().contains(load.id) && !board.roster().contains(load.id));
     while (regulars.size() < board.replicas() && !others.isEmpty()) {
       Load heir = Collections.min(others, byFitnessBeside(regulars));
       others.remove(heir);

@@ -86,6 +86,8 @@ public record CopyCalls(
       return plan.waiter() == null
           ? new CopyPlacement(known).plan(plan)
           : answerToWaiter(plan, known);
+    } else if (inquiry instanceof Command.FindCopies find) {
+      return new Report.Copies(known.keptCopiesOf(find.board()));
     } else if (inquiry instanceof Command.DenyCopy deny) {
       return known.keptCopies(deny.board()).stream()
               .allMatch(it -> deny.lacking().contains(it.server().host()))

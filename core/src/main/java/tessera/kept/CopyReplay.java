@@ -185,6 +185,7 @@ final class CopyReplay {
               !isWhole,
               logBytes,
               isReadWhole,
+              CopySummary.Provenance.NONE,
               List.of());
       return;
     }
@@ -224,6 +225,8 @@ final class CopyReplay {
             !isWhole || !held.isEmpty(),
             logBytes,
             isReadWhole,
+            new CopySummary.Provenance(
+                ended.origin(), machine.eraId(), found.applyAsLong(ended.safeSeq())),
             last);
   }
 

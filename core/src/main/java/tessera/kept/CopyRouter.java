@@ -44,6 +44,7 @@ public record CopyRouter(
     Request inner = unwrapped(request);
     return inner instanceof Command.ListCopies
         || inner instanceof Command.LocateCopy
+        || inner instanceof Command.FindCopies
         || inner instanceof Command.DenyCopy
         || inner instanceof Command.PlanCopies
         || inner instanceof Command.Duplication
@@ -62,6 +63,7 @@ public record CopyRouter(
           given -> deletion.conclude(name, given, deadlineNanos, answer));
     } else if (request instanceof Request.Read
         || request instanceof Request.History
+        || request instanceof Command.BorrowEdits
         || request instanceof BackupRequest.Copy) {
       locate(name, deadlineNanos, holders -> read(holders, request, deadlineNanos, answer), answer);
     } else {
@@ -205,7 +207,8 @@ public record CopyRouter(
           all ->
               answer.accept(
                   new Report.Copies(all.stream().flatMap(it -> it.copies().stream()).toList())));
-    } else if (request instanceof Command.Inquiry inquiry) {
+    } else if (request instanceof Command.Inquiry inquiry
+        && !(inquiry instanceof Command.BorrowEdits)) {
       long millis = forwarded instanceof Request.Referral it ? it.timeoutMillis() : 0;
       calls.serve(inquiry, calls.deadlines().nanos() + MILLISECONDS.toNanos(millis), answer);
     } else if (request instanceof Command.CheckCopy check) {
@@ -264,6 +267,8 @@ public record CopyRouter(
       return read.board();
     } else if (request instanceof Request.History history) {
       return history.board();
+    } else if (request instanceof Command.BorrowEdits borrow) {
+      return borrow.board();
     } else if (request instanceof Request.Retention retention) {
       return retention.board();
     } else if (request instanceof BackupRequest.Export export) {

@@ -6,9 +6,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import tessera.api.EraId;
 import tessera.api.Event;
 import tessera.app.StateHash;
 import tessera.base.Encoder;
+import tessera.board.history.Origin;
 import tessera.board.machine.SeqJumps;
 
 /**
@@ -35,7 +37,24 @@ record CopySummary(
     boolean isInDoubt,
     long logBytes,
     boolean isReadWhole,
+    Provenance provenance,
     List<Mark> lastEdits) {
+
+  /**
+   * Says which of the copy's edits are also those of a board.
+   *
+   * @param safeSeq a view change may have given the later numbers to other edits
+   */
+  record Provenance(long origin, EraId era, long safeSeq) {
+    static final Provenance NONE = new Provenance(Origin.NONE, EraId.FIRST, 0);
+
+    /** Returns the last {@code seq} up to which a number that both have means the same edit. */
+    long sharedWith(long otherOrigin, EraId otherEra) {
+      return origin == Origin.NONE || origin != otherOrigin
+          ? 0
+          : Math.min(safeSeq, era.sharedThrough(otherEra));
+    }
+  }
 
   /**
    * An edit and its result. A writer can make the hashes of two states collide, so the edit's own
@@ -81,6 +100,7 @@ record CopySummary(
         isInDoubt,
         logBytes,
         isReadWhole,
+        provenance,
         List.of());
   }
 }

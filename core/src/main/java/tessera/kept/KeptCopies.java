@@ -258,7 +258,15 @@ public final class KeptCopies {
       release(kept, SetAsideCopy.Cause.DELETED, 0);
       afterSync.accept(() -> answer.accept(deleted(name)));
     } else if (request instanceof Request.History history) {
-      readHistory(kept, history, new PatientAnswer(name, answer));
+      readHistory(kept, history, false, new PatientAnswer(name, answer));
+    } else if (request instanceof Command.BorrowEdits borrow) {
+      Request.History page = kept.pageFor(borrow);
+      if (page == null) {
+        // Another of the copy's servers may have more of it.
+        answer.accept(RoutingRefusals.catchingUp(name + " has none of those edits on " + self));
+      } else {
+        readHistory(kept, page, true, new PatientAnswer(name, answer));
+      }
     } else {
       submit(kept, request, new PatientAnswer(name, answer));
     }
@@ -268,7 +276,8 @@ public final class KeptCopies {
     return new Report.Accepted(name + " is deleted");
   }
 
-  private void readHistory(LocalCopy kept, Request.History request, Consumer<Answer> answer) {
+  private void readHistory(
+      LocalCopy kept, Request.History request, boolean withBases, Consumer<Answer> answer) {
     CopySummary summary = kept.summary;
     if (summary == null) {
       submit(
@@ -278,7 +287,7 @@ public final class KeptCopies {
             if (kept.summary == null) {
               answer.accept(given);
             } else {
-              readHistory(kept, request, answer);
+              readHistory(kept, request, withBases, answer);
             }
           });
     } else if (request.after() > summary.seq()) {
@@ -292,15 +301,16 @@ public final class KeptCopies {
           request.after(),
           summary.checkpointSeq(),
           request.limit(),
-          page -> answer.accept(answerOf(page, kept.name)));
+          page -> answer.accept(answerOf(page, kept.name, withBases)));
     } else {
       submit(kept, request, answer);
     }
   }
 
-  private static Answer answerOf(HistoryPage page, String name) {
+  private static Answer answerOf(HistoryPage page, String name, boolean withBases) {
     return switch (page.outcome()) {
-      case FOUND -> new Answer.Edits(page.events());
+      case FOUND ->
+          new Answer.Edits(page.events(), withBases ? page.bases() : Map.of(), Answer.Edits.END);
       case UNREADABLE ->
           BoardRefusals.overloaded("the history of " + name + " cannot be read just now");
       case GONE, MISSING ->

@@ -1,8 +1,12 @@
 package tessera.kept;
 
 import org.jspecify.annotations.Nullable;
+import tessera.api.Command;
+import tessera.api.EraId;
 import tessera.api.Report;
+import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.board.history.HistoryPage;
 import tessera.board.history.KeptHistory;
 import tessera.group.api.SetAsideCopy;
 
@@ -36,6 +40,18 @@ final class LocalCopy {
 
   long historyAfter(CopySummary known) {
     return history.after(known.jumps(), known.checkpointSeq());
+  }
+
+  /** Returns the first page that the copy can lend, or null if it has none of those edits. */
+  Request.@Nullable History pageFor(Command.BorrowEdits borrow) {
+    CopySummary known = summary;
+    if (known == null) {
+      return null;
+    }
+    long shared = known.provenance().sharedWith(borrow.origin(), EraId.parse(borrow.era()));
+    long after = Math.max(borrow.after(), historyAfter(known));
+    long count = Math.min(Math.min(borrow.last(), shared) - after, HistoryPage.MAX_EDITS);
+    return count > 0 ? new Request.History(name, after, (int) count) : null;
   }
 
   /** A replica that restarted before it knew its first message to be safe had no name. */

@@ -18,6 +18,7 @@ import tessera.kept.CopyReporter;
 import tessera.kept.CopyRouter;
 import tessera.kept.CopySpreader;
 import tessera.kept.FrozenLogs;
+import tessera.kept.HistoryLender;
 import tessera.kept.KeptCopies;
 import tessera.kept.RedundancyCheck;
 import tessera.log.SegmentedLog;
@@ -89,5 +90,6 @@ final class KeptCopyStack {
             siblings.map(lane -> lane.copyReceiver),
             copyCalls,
             new CopyDeletion(mirror, directory, clock));
+    requests.historyCopier.useLender(new HistoryLender(copyCalls, copyRouter));
   }
 }

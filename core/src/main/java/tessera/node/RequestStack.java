@@ -33,6 +33,7 @@ import tessera.runtime.Clock;
 final class RequestStack {
   private final BoardLocationCache locations;
   final BoardResolver resolver;
+  final HistoryCopier historyCopier;
   final ClusterInspector inspector;
   final DirectoryRequestHandler directoryRequests;
 
@@ -64,7 +65,7 @@ final class RequestStack {
             deadlines);
     this.resolver = new BoardResolver(mirror, directory, locations, boards, router, clock);
     var historyPlan = new HistoryPlan(name, mirror, boards, stack.groups());
-    var historyCopier =
+    this.historyCopier =
         new HistoryCopier(
             name,
             boards,

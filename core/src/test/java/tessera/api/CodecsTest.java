@@ -201,6 +201,8 @@ class CodecsTest {
             new Command.OfferCopy("recovered-7.north", "s1/7/1", "north", 5, 70, false, true),
             new Command.CopyPiece(
                 "recovered-7.north", "s1/7/1", 2, Command.CopyPiece.Kind.HISTORY, JSON),
+            new Command.FindCopies("north"),
+            new Command.BorrowEdits("recovered-7.north", -5, "0", 3, 9),
             new Command.DenyCopy("recovered-7.north", SOME),
             new Command.PlanCopies(S1, List.of("recovered-7.north")),
             new Command.LocateCopy("recovered-7.north"),

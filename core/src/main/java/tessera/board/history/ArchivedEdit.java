@@ -1,6 +1,9 @@
 package tessera.board.history;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.EditId;
 import tessera.api.Event;
@@ -73,6 +76,13 @@ public final class ArchivedEdit {
   static byte[] baseOf(Entry entry) {
     int skipped = HASH_BYTES + 1;
     return new Decoder(entry.bytes(), entry.offset() + skipped, entry.length() - skipped).bytes();
+  }
+
+  /** Returns the bases among these entries, by the {@code seq}s of their ordinals. */
+  static Map<Long, byte[]> basesOf(List<Entry> entries, LongUnaryOperator seqOf) {
+    return entries.stream()
+        .filter(ArchivedEdit::hasBase)
+        .collect(Collectors.toMap(it -> seqOf.applyAsLong(it.ordinal()), ArchivedEdit::baseOf));
   }
 
   static EditPart partOf(Event.Edit edit) {

@@ -1,11 +1,11 @@
 package tessera.board.history;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -57,6 +57,7 @@ public final class EditHistory {
   // This is replicated state.
   private final SeqJumps jumps = new SeqJumps();
 
+  private long origin = Origin.NONE;
   private BaseSchedule schedule = new BaseSchedule();
 
   /** Whether a base was prepared for the edit that is being applied. */
@@ -84,7 +85,7 @@ public final class EditHistory {
     stream.setOwner(owner);
     this.lastInherited = parked != null ? ParkedHistories.lastTrustedIn(parked) : 0;
     store.claim(group.id().number());
-    this.former = store.formerOf(group);
+    this.former = store.formerOf(group.id().number());
     if (store.claim(LoggedHistory.copiesLedgerOf(group)) || ledger.lastIndex() > 0) {
       beginImport();
     }
@@ -134,6 +135,7 @@ public final class EditHistory {
       schedule.onBase(content, base.stateBytes());
     }
     if (content.keepsPast()) {
+      origin = origin != Origin.NONE ? origin : Origin.of(content, part);
       schedule.onApplied(content, jumps.ordinalOf(content.seq()), part.opsJson().length);
     }
     append(
@@ -186,8 +188,7 @@ public final class EditHistory {
         && upgrade == null
         && !former.isAnySpared()
         && stream.protect()) {
-      former.spare(
-          stream, Math.min(stream.last(), lastUnrefuted), mark -> store.openFormer(group, mark));
+      former.spare(stream, Math.min(stream.last(), lastUnrefuted));
     }
   }
 
@@ -212,6 +213,9 @@ public final class EditHistory {
     stream.protect();
     jumps.write(out);
     schedule.write(out, format);
+    if (format >= Formats.BORROWED_HISTORY) {
+      out.fixed64(origin);
+    }
   }
 
   /** Returns whether a checkpoint may pass the edits so far. See {@link ArchiveStream#protect}. */
@@ -252,6 +256,7 @@ public final class EditHistory {
   public LongConsumer restore(Decoder in, long format) {
     OpenBatch old = read(in, format, jumps);
     schedule = BaseSchedule.read(in, format);
+    origin = readOrigin(in, format);
     return seq -> onRestored(seq, old);
   }
 
@@ -284,12 +289,20 @@ public final class EditHistory {
     lastInherited = 0;
   }
 
-  /** Passes over what {@link #write} wrote, and returns only the jumps. */
-  public static SeqJumps skip(Decoder in, long format) {
-    var jumps = new SeqJumps();
+  /** Passes over what {@link #write} wrote. It fills in the jumps, and returns the origin. */
+  public static long skip(Decoder in, long format, SeqJumps jumps) {
     read(in, format, jumps);
     BaseSchedule.read(in, format);
-    return jumps;
+    return readOrigin(in, format);
+  }
+
+  private static long readOrigin(Decoder in, long format) {
+    return format >= Formats.BORROWED_HISTORY ? in.fixed64() : Origin.NONE;
+  }
+
+  /** See {@link Origin}. */
+  public long origin() {
+    return origin;
   }
 
   private static @Nullable OpenBatch read(Decoder in, long format, SeqJumps jumps) {
@@ -306,12 +319,13 @@ public final class EditHistory {
 
   /** Returns the history of this replica, which is frozen. */
   public KeptHistory asKept() {
-    return new KeptHistory(stream, false);
+    return new KeptHistory(stream, former.frozenAt(group.logEra(), lastUnrefuted), false);
   }
 
-  void handOverTo(ArchiveStream heir) {
+  /** The former histories go along, since they may have edits that had yet to be copied. */
+  void handOverTo(ArchiveStream heir, FormerHistories ofHeir) {
     cancelImport();
-    former.erase();
+    ofHeir.takeOver(former, group.logEra(), lastUnrefuted);
     heir.takeOver(stream);
   }
 
@@ -330,7 +344,7 @@ public final class EditHistory {
         || !store.parked().isExpectedBack(group.id())) {
       erase();
     } else {
-      former.erase();
+      former.release();
       store.parked().add(group.id(), stream);
       onMessagesSkipped();
     }
@@ -340,7 +354,7 @@ public final class EditHistory {
     cancelImport();
     lastInherited = 0;
     lastTrusted = 0;
-    former.erase();
+    former.release();
     stream.erase();
   }
 
@@ -374,7 +388,7 @@ public final class EditHistory {
   public void onNothingMissing() {
     // An image may yet make a kept copy of this replica's past.
     if (stream.isChecked() && !stream.isBlank() && !store.log().hasImages()) {
-      former.erase();
+      former.release();
     }
   }
 
@@ -429,16 +443,29 @@ public final class EditHistory {
               packed.count(),
               entries -> done.accept(packed.lineage() == lineage() ? entries : List.of()));
     } else if (answer instanceof Answer.Edits page) {
-      done.accept(
-          page.events().stream()
-              .map(
-                  it ->
-                      ArchivedEdit.toEntry(
-                          jumps.ordinalOf(it.seq()), it, page.bases().get(it.seq())))
-              .toList());
+      done.accept(page.events().stream().map(it -> entryOf(it, page)).toList());
     } else {
       done.accept(List.of());
     }
+  }
+
+  /** Gives those edits in a kept copy's answer that run on without a gap, within two seqs. */
+  public List<Entry> entriesIn(Answer answer, long afterSeq, long lastSeq) {
+    var entries = new ArrayList<Entry>();
+    if (answer instanceof Answer.Edits page && !page.events().isEmpty()) {
+      long next = Math.max(afterSeq + 1, page.events().get(0).seq());
+      for (Event.Edit edit : page.events()) {
+        if (edit.seq() != next++ || edit.seq() > lastSeq) {
+          break;
+        }
+        entries.add(entryOf(edit, page));
+      }
+    }
+    return entries;
+  }
+
+  private Entry entryOf(Event.Edit edit, Answer.Edits page) {
+    return ArchivedEdit.toEntry(jumps.ordinalOf(edit.seq()), edit, page.bases().get(edit.seq()));
   }
 
   /** Adds consecutive edits that a peer has sent, of which there is at least one. */
@@ -670,11 +697,7 @@ public final class EditHistory {
             entries.stream()
                 .map(it -> ArchivedEdit.toEvent(it, board, afterSeq + it.ordinal() - after))
                 .toList();
-        Map<Long, byte[]> bases =
-            entries.stream()
-                .filter(ArchivedEdit::hasBase)
-                .collect(
-                    Collectors.toMap(it -> afterSeq + it.ordinal() - after, ArchivedEdit::baseOf));
+        Map<Long, byte[]> bases = ArchivedEdit.basesOf(entries, it -> afterSeq + it - after);
         finish(new HistoryPage(events, bases, Outcome.FOUND, null));
       }
     }

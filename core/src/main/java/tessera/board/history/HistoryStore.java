@@ -77,25 +77,35 @@ public final class HistoryStore {
     return found.getOrDefault(group, List.of());
   }
 
-  FormerHistories formerOf(Group group) {
-    var former = new FormerHistories();
-    for (Found each : foundOf(group.id().number())) {
+  FormerHistories formerOf(int owner) {
+    var former = new FormerHistories(this, owner);
+    for (Found each : foundOf(owner)) {
       if (claim(each.ledger())) {
-        Ledger ledger = log.ledger(Log.Namespace.HISTORY, each.ledger());
-        former.add(each.mark(), archive.open(ledger, KeptHistory.NO_OWNER));
+        former.add(each.ledger(), each.mark(), openFormer(each.ledger()));
       }
     }
     return former;
   }
 
-  /** Returns a blank stream, which later starts find among the group's former histories. */
-  ArchiveStream openFormer(Group group, long mark) {
-    Ledger ledger = new FoundHistories(log).addSpared(group.id().number(), mark);
-    return archive.open(ledger, KeptHistory.NO_OWNER);
+  /** Returns a blank ledger, which later starts find among the owner's former histories. */
+  int listSpared(int owner, long mark) {
+    return new FoundHistories(log).addSpared(owner, mark);
+  }
+
+  void relist(Found former) {
+    new FoundHistories(log).put(former);
+  }
+
+  ArchiveStream openFormer(int ledger) {
+    return archive.open(log.ledger(Log.Namespace.HISTORY, ledger), KeptHistory.NO_OWNER);
   }
 
   /** Erases what a crash has left of erased replicas, once all others have been opened. */
   public void onRecovered() {
+    found.keySet().stream()
+        .filter(owner -> owner != OF_A_COPY)
+        .sorted()
+        .forEach(owner -> formerOf(owner).release());
     for (int number : unclaimed) {
       Ledger ledger = log.ledger(Log.Namespace.HISTORY, number);
       if (number >= 0 && parked.isExpectedBack(new GroupId(number))) {
@@ -118,17 +128,19 @@ public final class HistoryStore {
     claim(number);
     ArchiveStream stream =
         archive.open(log.ledger(Log.Namespace.HISTORY, number), KeptHistory.NO_OWNER);
+    FormerHistories former = formerOf(FoundHistories.ownerFor(copy.number()));
     if (replica != null) {
       stream.erase();
-      replica.handOverTo(stream);
+      replica.handOverTo(stream, former);
     } else if (stream.lineage() != copy.wallMillis()
         && !foundOf(OF_A_COPY).contains(new Found(number, OF_A_COPY, copy.wallMillis()))) {
       stream.erase(); // It is that of an earlier copy with this number.
+      former.release();
     }
     if (!stream.isBlank()) {
       stream.setLineage(copy.wallMillis());
     }
-    return new KeptHistory(stream, true);
+    return new KeptHistory(stream, former, true);
   }
 
   public ParkedHistories parked() {

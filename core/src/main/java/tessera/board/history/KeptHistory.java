@@ -7,6 +7,7 @@ import tessera.api.Event;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Entry;
 import tessera.archive.EntryPage;
+import tessera.archive.Ranges;
 import tessera.archive.Retention;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -34,11 +35,16 @@ public final class KeptHistory {
   private static final int EXPORT_BYTES = 192 << 10;
 
   private final ArchiveStream stream;
+
+  /** They have the edits that the replica had yet to copy from them. */
+  private final FormerHistories former;
+
   private final boolean isSetAside;
   private boolean isReading;
 
-  KeptHistory(ArchiveStream stream, boolean isSetAside) {
+  KeptHistory(ArchiveStream stream, FormerHistories former, boolean isSetAside) {
     this.stream = stream;
+    this.former = former;
     this.isSetAside = isSetAside;
   }
 
@@ -53,8 +59,29 @@ public final class KeptHistory {
     if (isSetAside && !stream.isBlank()) {
       stream.endAt(last);
     }
-    long after = stream.heldAfter(last);
+    long after = stream.held().plus(inFormer()).runEndingAt(last);
     return after == last ? checkpointSeq : jumps.seqOf(after);
+  }
+
+  private Ranges inFormer() {
+    return former.spared().within(stream.absent());
+  }
+
+  private void read(
+      long after, long last, int maxBytes, Consumer<List<Entry>> done, Runnable failed) {
+    var page = new EntryPage(after, last, maxBytes);
+    if (inFormer().contains(after + 1)) {
+      former.read(
+          0,
+          Ranges.of(after, last),
+          entries -> {
+            entries.forEach(page::offer);
+            done.accept(page.entries());
+          },
+          failed);
+    } else {
+      stream.read(page, () -> done.accept(page.entries()), failed);
+    }
   }
 
   /** Reads edits that follow {@code afterSeq}, up to the checkpoint, for one caller at a time. */
@@ -78,27 +105,30 @@ public final class KeptHistory {
     long after = jumps.ordinalOf(jumps.lastSeqUpTo(afterSeq));
     long end =
         Math.min(jumps.ordinalOf(checkpointSeq), after + Math.min(limit, HistoryPage.MAX_EDITS));
-    var page = new EntryPage(after, end, HistoryPage.MAX_BYTES);
-    stream.read(
-        page,
-        () -> {
+    read(
+        after,
+        end,
+        HistoryPage.MAX_BYTES,
+        entries -> {
           List<Event.Edit> events =
-              page.entries().stream()
+              entries.stream()
                   .map(entry -> ArchivedEdit.toEvent(entry, name, jumps.seqOf(entry.ordinal())))
                   .toList();
-          finish.accept(new HistoryPage(events, events.isEmpty() ? Outcome.GONE : Outcome.FOUND));
+          Outcome outcome = events.isEmpty() ? Outcome.GONE : Outcome.FOUND;
+          finish.accept(
+              new HistoryPage(events, ArchivedEdit.basesOf(entries, jumps::seqOf), outcome, null));
         },
         () -> finish.accept(HistoryPage.empty(Outcome.UNREADABLE)));
   }
 
   /** Returns false from a start until it is known which edits are here. */
   public boolean isChecked() {
-    return stream.isChecked();
+    return stream.isChecked() && former.areAll(ArchiveStream::isChecked);
   }
 
   /** Returns whether more edits may be in a file that cannot be read just now. */
   public boolean mayHaveUnread() {
-    return stream.mayHaveUnread();
+    return stream.mayHaveUnread() || !former.areAll(it -> !it.mayHaveUnread());
   }
 
   /**
@@ -107,16 +137,17 @@ public final class KeptHistory {
    * @param done gets them with the last one's ordinal
    */
   public void export(long after, long last, ObjLongConsumer<byte[]> done, Runnable failed) {
-    var page = new EntryPage(after, last, EXPORT_BYTES);
-    stream.read(
-        page,
-        () -> {
+    read(
+        after,
+        last,
+        EXPORT_BYTES,
+        entries -> {
           var out = new Encoder();
-          for (Entry entry : page.entries()) {
+          for (Entry entry : entries) {
             out.number(entry.ordinal()).fixed64(entry.millis()).bytes(entry.content().rest());
           }
-          if (page.last() > after) {
-            done.accept(out.toBytes(), page.last());
+          if (!entries.isEmpty()) {
+            done.accept(out.toBytes(), after + entries.size());
           } else {
             failed.run();
           }
@@ -142,6 +173,7 @@ public final class KeptHistory {
   public void release() {
     if (isSetAside) {
       stream.erase();
+      former.release();
     }
   }
 }

@@ -133,6 +133,9 @@ public final class Formats {
   /** A replica can ask a peer for a page of history as one compressed block. */
   public static final int PACKED_HISTORY = 13;
 
+  /** A snapshot names the origin of its history, which takes lost edits back from kept copies. */
+  public static final int BORROWED_HISTORY = 13;
+
   /** Format 11 has wire version 8, and the two rise together from there. */
   private static final int WIRE_LAG = 3;
 

@@ -31,6 +31,7 @@ public final class SetAsideReader {
   private Encoder unfinished = new Encoder();
 
   private boolean hasPassedAnything;
+  private long safePosition;
 
   /** Creates a reader that is {@linkplain #accept given} the copy's pieces, on any thread. */
   public SetAsideReader(
@@ -80,6 +81,11 @@ public final class SetAsideReader {
       throw new UnreadableLogException("copy " + copy.number() + " is damaged at its beginning");
     }
     return isWhole && copy.wasIntact();
+  }
+
+  /** Returns how far the records so far show the order to be safe. A checkpoint always is. */
+  public long safePosition() {
+    return safePosition;
   }
 
   /** Returns the size of the part of the checkpoint that has been gathered, and not yet passed. */
@@ -184,6 +190,6 @@ public final class SetAsideReader {
       messages.accept(entry.multicast().payload(), entry.position());
       hasPassedAnything = true;
     }
-    in.number(); // The distance to the last safe position.
+    safePosition = Math.max(safePosition, read.position() - in.number());
   }
 }

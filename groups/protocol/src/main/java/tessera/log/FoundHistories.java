@@ -24,6 +24,9 @@ public final class FoundHistories {
   /** Stands for the group if the ledger is that of a set-aside copy. */
   public static final int OF_A_COPY = -1;
 
+  /** Stands for the group if the history is kept only for what an image may yet yield. */
+  public static final int OF_NOBODY = -2;
+
   /**
    * A ledger whose state an image has supplied.
    *
@@ -49,6 +52,11 @@ public final class FoundHistories {
     }
   }
 
+  /** Stands for the group if the ledger is a former history of the copy with this number. */
+  public static int ownerFor(int copyNumber) {
+    return OF_NOBODY - 1 - copyNumber;
+  }
+
   public List<Found> all() {
     return List.copyOf(byLedger.values());
   }
@@ -61,12 +69,17 @@ public final class FoundHistories {
   }
 
   /** Lists an empty ledger, to which a replica is about to give its present history. */
-  public Ledger addSpared(int group, long mark) {
+  public int addSpared(int group, long mark) {
     var found = new Found(freeLedger(), group, mark);
+    put(found);
+    return found.ledger;
+  }
+
+  /** Lists a ledger, in place of what was listed for it. */
+  public void put(Found found) {
     byLedger.put(found.ledger, found);
     isUnsaved = true;
     save();
-    return log.ledger(HISTORY, found.ledger);
   }
 
   private int freeLedger() {

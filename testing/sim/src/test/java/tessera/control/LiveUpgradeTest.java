@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.Build;
@@ -249,6 +250,28 @@ final class LiveUpgradeTest extends FleetScenario {
     fleet.foundCluster();
 
     assertAllWrite(NEXT);
+  }
+
+  @Test
+  void aServerThatHasNotHeardOfTheFormatDoesNotTellABackupThatThereAreNoLabels() {
+    fleet = SimulatedFleet.ofRelease(1, FleetLayout.of(4));
+    fleet.createBoard("north", A, B, C);
+    install(THIS, A, B, C, D);
+    assertThat(ask(new BackupRequest.Trace("north"), D)).isEqualTo(Report.Provenance.UNKNOWN);
+    fleet.world().builds().onNextFormatWanted();
+    beginAsking(FINALIZE, A);
+    fleet.runUntil(() -> fleet.server(A).directory().format() == THIS.format());
+    Stream.of(A, B, C).forEach(peer -> fleet.network().hold(peer, D));
+    assertThat(fleet.server(D).directory().format()).isLessThan(THIS.format());
+
+    Submission trace = beginAsking(new BackupRequest.Trace("north"), D);
+    fleet.runFor(Duration.ofMillis(20));
+    fleet.heal();
+    fleet.runUntil(trace::isAnswered);
+
+    assertThat(trace.lastAnswer())
+        .isInstanceOf(Report.Provenance.class)
+        .isNotEqualTo(Report.Provenance.UNKNOWN);
   }
 
   private void upgradeAll() {

@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
@@ -8,18 +9,21 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
+import tessera.base.ServerId;
 import tessera.log.Log;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.OfflineLog;
+import tessera.sim.world.SimulatedArchive.ReadErrors;
 
 final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   @Test
@@ -62,7 +66,7 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
 
   @Test
   void alsoIfOnlyTheLastWriteWasUnreadable() {
-    spoilTheSurvivorsLastWrite();
+    spoilTheSurvivorsLastWrite(beginWithAHistory());
 
     acceptTheLoss();
     recoverSectors();
@@ -73,7 +77,7 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 5, 20, 100, 1_000})
   void theBoardKeepsItsOwnHistoryThroughARestartWhileItCopiesThat(int millis) {
-    spoilTheSurvivorsLastWrite();
+    spoilTheSurvivorsLastWrite(beginWithAHistory());
     acceptTheLoss();
 
     fleet.runFor(Duration.ofMillis(millis));
@@ -90,8 +94,62 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
     requireEditsInCopy(40);
   }
 
-  private void spoilTheSurvivorsLastWrite() {
+  @Test
+  void theBoardTakesItsHistoryBackFromACopyThatGotItBeforeItWasCopied() {
+    acceptTheLossBeforeTheHistoryCanBeCopied();
+
+    fleet.crash(F);
+    fleet.server(F).disk().archive().setReadErrors(ReadErrors.NONE);
+    recoverSectors();
+    ask(new Command.Vouch(List.of(F), "north", true), A);
+    fleet.runFor(AGES.multipliedBy(4));
+
+    requireEditsIn("north", 40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSurvivorThatIsLostBeforeItHasCopiedItsHistoryKeepsThat(boolean doSectorsRecover) {
+    acceptTheLossBeforeTheHistoryCanBeCopied();
+    await(() -> roster().size() > 1);
+    fleet.runFor(NOTICED);
+    List<ServerId> others = roster().stream().filter(it -> !it.equals(F)).toList();
+    List<ServerId> lost = Stream.concat(Stream.of(F), others.stream().skip(1)).toList();
+    fleet.network().partition(lost);
+    fleet.runFor(AGES);
+    order(new Command.AcceptLoss(lost, "north", true), others.get(0));
+    fleet.runFor(AGES);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+    fleet.crash(F);
+    fleet.server(F).disk().archive().setReadErrors(ReadErrors.NONE);
+    if (doSectorsRecover) {
+      recoverSectors();
+    } else {
+      fleet.restart(F);
+    }
+    fleet.runFor(Duration.ofMinutes(20));
+
+    requireEditsIn("north", 40);
+  }
+
+  private List<ServerId> roster() {
+    return requireNonNull(fleet.server(A).directory().board("north")).roster().servers();
+  }
+
+  private void acceptTheLossBeforeTheHistoryCanBeCopied() {
     SimulatedBoard north = beginWithAHistory();
+    fleet.runFor(Duration.ofMinutes(2)); // The history is then in files.
+    spoilTheSurvivorsLastWrite(north);
+    fleet.restart(F);
+    fleet.runFor(NOTICED);
+    fleet.server(F).disk().archive().setReadErrors(ReadErrors.ALL);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    await(() -> add("later", F) instanceof Answer.Confirmed);
+  }
+
+  private void spoilTheSurvivorsLastWrite(SimulatedBoard north) {
     fleet.crash(D);
     await(() -> add("first", F) instanceof Answer.Confirmed);
     fleet.runFor(NOTICED);

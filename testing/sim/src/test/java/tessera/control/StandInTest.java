@@ -159,6 +159,33 @@ class StandInTest extends FleetScenario {
   }
 
   @Test
+  void anAbsenteeGivesItsHistoryBackToAStandInThatWasTheSoleSurvivor() {
+    beginWith(5, layout(9).withSeeds(5).withSmallSettings(), 3);
+    SimulatedBoard board = boards.get(0);
+    ServerId absentee = memberOtherThan(A);
+    edit(board, EDITS);
+    fleet.runFor(Duration.ofMinutes(2));
+    fleet.crash(absentee);
+    fleet.runFor(HALF_A_MINUTE);
+    ServerId standIn = entry().standIns().get(0).host();
+    List<ServerId> lost =
+        homes.get(0).stream().filter(it -> !it.equals(absentee)).sorted().toList();
+    lost.forEach(fleet::crash);
+    fleet.runFor(Duration.ofSeconds(15));
+    order(new Command.AcceptLoss(lost, "b0", true), standIn);
+    fleet.runFor(HALF_A_MINUTE);
+
+    fleet.restart(absentee);
+    fleet.runFor(Duration.ofMinutes(2));
+
+    // The absentee's log may not show that its last edit became safe.
+    assertThat(status(standIn).lostHistory()).allMatch(gap -> gap.firstSeq() == EDITS);
+    assertHistoryVia(standIn);
+    assertThat(ask(new PastRequest.Reach(board.name()), standIn))
+        .hasFieldOrPropertyWithValue("oldestStateSeq", 0L);
+  }
+
+  @Test
   void aStandInCopiesTheHistoryOnceItsAbsenteeIsGivenUp() {
     beginWith(6, layout(6).withSmallSettings(), 3);
     ServerId absentee = memberOtherThan(A);

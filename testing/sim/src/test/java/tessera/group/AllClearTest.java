@@ -2,7 +2,9 @@ package tessera.group;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -107,6 +109,12 @@ final class AllClearTest extends HistoryScenario {
       fleet.runFor(ofSeconds(1));
     }
     assertThat(board.roster()).doesNotContain(lost);
+    // The directory is behind the narrow links too, and must hear of the roster first.
+    fleet.runUntil(
+        () ->
+            !requireNonNull(fleet.server(A).directory().board("not-pinned"))
+                .roster()
+                .contains(lost));
     assertThat(hasStandIn ? status().absentees() : status().copying()).isNotEmpty();
 
     fleet.restart(lost);

@@ -1,7 +1,11 @@
 package tessera.group;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.Ops.annotateWithNoise;
+import static tessera.sim.fleet.Ops.book;
+import static tessera.sim.fleet.Ops.cancel;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -49,6 +53,53 @@ final class HistoryWithoutMajorityTest extends HistoryScenario {
 
     assertThat(board.on(G).seq()).isGreaterThanOrEqualTo(skipped);
     assertThat(status().lostHistory()).containsExactly(new Report.Gap(board.name(), 1, skipped));
+  }
+
+  @Test
+  void thatGapIsFilledFromTheKeptCopyOfAServerThatReturns() {
+    giveASnapshotToG();
+    long skipped = board.on(G).seq();
+    loseAllWhoMadeTheEdits();
+
+    fleet.restart(D);
+    fleet.runFor(ofMinutes(3));
+
+    assertThat(status().lostHistory()).allMatch(gap -> gap.firstSeq() == EDITS);
+    assertThat(editsFromTheFirstUpTo(skipped)).isGreaterThanOrEqualTo(Math.min(skipped, EDITS - 1));
+  }
+
+  @Test
+  void aKeptCopyLendsNoEditThatNeverBecameSafe() {
+    begin(FIVE.withSmallSettings());
+    fleet.crash(G);
+    confirmManyVia(D, 5);
+    network.partition(List.of(D));
+    fleet.planner("omar").via(D).withAttempts(1).submit(board, book("ghost", "B1", 90, 95));
+    fleet.runFor(MOMENT);
+    fleet.crash(D);
+    network.heal();
+    for (int edit = 0; edit < EDITS; edit++) {
+      confirmVia(E, book("c", "B1", 0, 5), annotateWithNoise("c", 3_500, edit), cancel("c"));
+    }
+    fleet.crash(F, H);
+    fleet.restart(G);
+    fleet.runUntil(() -> count(G, SNAPSHOTS_INSTALLED) > 0);
+    fleet.crash(E);
+    long skipped = board.on(G).seq();
+    fleet.runFor(ofSeconds(15));
+    ask(new Command.AcceptLoss(List.of(D, E, F, H), board.name(), true));
+    fleet.runUntil(() -> board.on(G).status() == Group.Status.MEMBER);
+
+    fleet.restart(D);
+    fleet.runFor(ofMinutes(3));
+
+    Report.KeptCopy copy = status().keptCopies().get(0);
+    assertThat(copy.seq()).isEqualTo(6);
+    assertThat(status().lostHistory()).containsExactly(new Report.Gap(board.name(), 6, skipped));
+    assertThat(editsFromTheFirstUpTo(skipped)).isEqualTo(5);
+    long ofANamesake = 1;
+    assertThat(ask(new Command.BorrowEdits(copy.board(), ofANamesake, "0", 0, 5)))
+        .isInstanceOf(Answer.Refused.class);
   }
 
   private long requireThatGCopiesTheHistory() {
