@@ -47,6 +47,7 @@
 - [One durable write for a whole server](front-log.md)
 - [Guarding the names that an edit uses](guarding-names.md)
 - [Graceful shutdown on SIGTERM](handing-over.md)
+- [History is taken back from kept copies](history-from-kept-copies.md)
 - [The history in backups](history-in-backups.md)
 - [History is copied in compressed pages, several at a time](history-in-parcels.md)
 - [The archive keeps every edit, and holds back when it cannot](history-is-never-dropped.md)
