@@ -29,6 +29,17 @@ async function runAmidEvents(millis: number): Promise<void> {
   }
 }
 
+test("a server that says that it is slow is left, by watches too", async () => {
+  const notes = await openNotes();
+  cluster.slow.add("s1");
+
+  const edit = notes.edit(APPEND);
+  await world.run(1_000);
+
+  expect(edit.state).toEqual({ status: "confirmed", seqs: { notes: 1 } });
+  expect(notes.current().server?.name).toMatch(/s[23]/);
+});
+
 describe("a server that talks but is slow to listen", () => {
   test("is left within a second, by edits and watches", async () => {
     const notes = await openNotes();

@@ -201,6 +201,7 @@ export class Fleet implements LinkOwner, Home {
 
   heed(board: string, link: Link, answer: Answer<{ status: string }>): void {
     if (this.closed) return;
+    if (answer.slow) this.onLatePong(link);
     if (isRetryable(answer)) {
       // Ignore hints here: two servers in a minority partition would redirect to each other
       // forever.
@@ -351,7 +352,7 @@ export class Fleet implements LinkOwner, Home {
   }
 
   /**
-   * Leaves the server, but only one at a time. If more are late, the cause is this client's
+   * Leaves a server that is late or says that it is slow, but only one at a time. If more are late, the cause is this client's
    * network or the fleet's load, and moving would only add work.
    */
   onLatePong(link: Link): void {

@@ -28,7 +28,10 @@ export interface Denial {
 }
 
 export type Ok<Fields> = { readonly status: "ok" } & Fields;
-export type Answer<Success = Ok<object>> = (Success | Denial) & { readonly try?: string };
+export type Answer<Success = Ok<object>> = (Success | Denial) & {
+  readonly try?: string;
+  readonly slow?: boolean;
+};
 
 export type Verdict =
   | { readonly status: "confirmed"; readonly seqs: Record<string, number> }

@@ -85,6 +85,8 @@ export class ModelCluster {
   uplinkMillis = 1;
   /** How much longer requests take to get into each server, as behind a narrow link. */
   readonly inputMillis: Record<ServerName, number> = { s1: 0, s2: 0, s3: 0 };
+  /** The servers that say so in their answers. */
+  readonly slow = new Set<ServerName>();
   /** How fast a client's uplink is, which all of its connections share. */
   uplinkBytesPerMilli = Number.POSITIVE_INFINITY;
   /** How long a message that holds a board's state keeps its connection busy. */
@@ -306,7 +308,8 @@ export class ModelCluster {
     else if (fate === "lost" || fate === "unanswered") this.#break(connection);
     else {
       const sooner = this.sequencer === connection.server ? undefined : this.sequencer;
-      this.#world.after(this.orderMillis(), () => answer({ ...order(), try: sooner }));
+      const slow = this.slow.has(connection.server) || undefined;
+      this.#world.after(this.orderMillis(), () => answer({ ...order(), try: sooner, slow }));
     }
   }
 

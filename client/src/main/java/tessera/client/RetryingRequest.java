@@ -126,6 +126,9 @@ abstract class RetryingRequest implements ServerLink.Call {
       onRetrying(answer);
       sendAfterBackoff(answer);
     } else {
+      if (answer.isSlow) {
+        pool.routingTable.shunIfFew(link.server(), pool.environment.nanos());
+      }
       followHint(answer);
       // A refused hello also ends here, and must not end the backoff of connections.
       if (link.wasGreeted()) {

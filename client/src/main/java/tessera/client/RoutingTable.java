@@ -80,8 +80,9 @@ final class RoutingTable {
   }
 
   /**
-   * Shuns a server that is slow to listen, but no more than a third of them at a time. If more are
-   * late, the cause is this client's network or the fleet's load, and moving would only add work.
+   * Shuns a server that is slow to listen, or says that it is slow, but no more than a third of
+   * them at a time. If more are late, the cause is this client's network or the fleet's load, and
+   * moving would only add work.
    */
   synchronized void shunIfFew(ServerHealth late, long nowNanos) {
     var servers = byName.values();

@@ -22,6 +22,7 @@ final class ServerMessage {
   String message = "";
   long retryAfterMillis;
   String sooner = "";
+  boolean isSlow;
   long timeMillis;
   boolean isTimeUncertain;
   long expiresAtMillis;
@@ -126,6 +127,7 @@ final class ServerMessage {
       case "message" -> message = in.string();
       case "retryAfterMs" -> retryAfterMillis = in.integer();
       case "try" -> sooner = in.string();
+      case "slow" -> isSlow = in.verbatim().equals("true");
       case "time" -> timeMillis = in.integer();
       case "timeUncertain" -> isTimeUncertain = in.flag();
       case "expiresAt" -> expiresAtMillis = in.integer();

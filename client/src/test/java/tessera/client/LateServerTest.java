@@ -39,6 +39,17 @@ final class LateServerTest {
   }
 
   @Test
+  void oneThatSaysItIsSlowIsLeftThoughItNamesNoOther() {
+    var unused = session.edit(EAST);
+    world.next().answer("'status':'confirmed','seqs':{'east':1},'slow':true");
+
+    unused = session.edit(EAST);
+    world.pass(10);
+
+    assertThat(serversAsked()).containsExactly("s2");
+  }
+
+  @Test
   void aSlowBoardIsNotTakenForIt() {
     var unused = session.edit(EAST);
     Request first = world.next();

@@ -147,6 +147,11 @@ public final class BatchingPolicy {
     hasSpareProcessors = processorUtilisation < (hasSpareProcessors ? SPARE.to : SPARE.from);
   }
 
+  /** Returns how busy the server's processors have lately been. */
+  public int processorPercent() {
+    return (int) Math.min(100, 100 * processorUtilisation);
+  }
+
   /** Returns whether the processors can afford a wake-up for each edit. */
   public boolean hasSpareProcessors() {
     return hasSpareProcessors;

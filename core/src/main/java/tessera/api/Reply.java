@@ -7,5 +7,10 @@ import tessera.base.ServerId;
  * An answer with a routing hint.
  *
  * @param sooner a server that would have answered sooner, if one is known
+ * @param isSlow whether this server sheds its work, so that its clients should use others
  */
-public record Reply(Answer answer, @Nullable ServerId sooner) {}
+public record Reply(Answer answer, @Nullable ServerId sooner, boolean isSlow) {
+  public Reply(Answer answer, @Nullable ServerId sooner) {
+    this(answer, sooner, false);
+  }
+}

@@ -124,6 +124,11 @@ public final class MonitoredServers {
     return !liveness.hasRoom(server);
   }
 
+  /** A server that is stopping has its own way to do that, which lets their requests end first. */
+  boolean sendsClientsAway() {
+    return liveness.isShedding() && !liveness.isLeaving();
+  }
+
   boolean isSlow(ServerId server) {
     return liveness.isSlow(server);
   }

@@ -469,7 +469,8 @@ final class RequestForwarder {
       if (answer instanceof Answer.Refused refused) {
         refusals.onRefused(route, request, deadlineNanos, refused, reply);
       } else {
-        reply.accept(new Reply(answer, sooner));
+        boolean isSlow = monitoredServers.sendsClientsAway() && request instanceof Request.Edit;
+        reply.accept(new Reply(answer, sooner, isSlow));
       }
     }
   }

@@ -12,24 +12,29 @@ final class StolenTimeMonitorTest {
   private final StolenTimeMonitor monitor = new StolenTimeMonitor(() -> stolenNanos);
 
   @Test
-  void neitherEarlierTheftNorASmallShareCounts() {
-    assertThat(isStarvedAfter(600, 0)).isFalse();
-    assertThat(isStarvedAfter(10_000, 20)).isFalse();
+  void earlierTheftDoesNotCount() {
+    assertThat(percentAfter(600, 0)).isZero();
+  }
+
+  @Test
+  void aSmallShareCountsOnlyIfItLasts() {
+    assertThat(percentAfter(1_100, 20)).isLessThan(6);
+    assertThat(percentAfter(15_000, 20)).isEqualTo(20);
   }
 
   @Test
   void aSpellIsNoticedWithinASecondAndSoIsItsEnd() {
-    assertThat(isStarvedAfter(1_100, 50)).isTrue();
-    assertThat(isStarvedAfter(1_000, 0)).isFalse();
+    assertThat(percentAfter(1_100, 50)).isGreaterThan(30);
+    assertThat(percentAfter(1_000, 0)).isLessThan(12);
   }
 
-  private boolean isStarvedAfter(int millis, int stolenPercent) {
-    boolean isStarved = false;
+  private int percentAfter(int millis, int stolenPercent) {
+    int percent = 0;
     for (int i = 0; i < millis; i++) {
       nowNanos += MILLI;
       stolenNanos += MILLI * stolenPercent / 100;
-      isStarved = monitor.isStarved(nowNanos);
+      percent = monitor.percentAt(nowNanos);
     }
-    return isStarved;
+    return percent;
   }
 }

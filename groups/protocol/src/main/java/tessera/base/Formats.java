@@ -130,6 +130,9 @@ public final class Formats {
   /** A board takes a stand-in for a member that is away, and that member keeps its history. */
   public static final int STAND_INS = 13;
 
+  /** A server that cannot read all of its datagrams can ask its peers for fewer. */
+  public static final int RATIONS = 13;
+
   /** A replica can ask a peer for a page of history as one compressed block. */
   public static final int PACKED_HISTORY = 13;
 

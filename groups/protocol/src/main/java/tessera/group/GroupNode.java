@@ -129,14 +129,12 @@ public final class GroupNode {
    */
   public void setBacklogged(boolean isBacklogged) {
     liveness.setBacklogged(isBacklogged);
-    if (isBacklogged) {
-      links.onBacklog();
-    }
+    links.setBacklogged(isBacklogged);
   }
 
-  /** See {@link FailureDetector#setStarved}. */
-  public void setStarved(boolean isStarved) {
-    liveness.setStarved(isStarved);
+  /** See {@link FailureDetector#setProcessors}. */
+  public void setProcessors(int busyPercent, int stolenPercent) {
+    liveness.setProcessors(busyPercent, stolenPercent);
   }
 
   /**

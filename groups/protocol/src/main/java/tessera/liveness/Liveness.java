@@ -51,6 +51,19 @@ public interface Liveness {
    */
   boolean isSlow(ServerId server);
 
+  /**
+   * Returns whether this server is slow in a way that lasts, and so gives away the work that it
+   * has. One that is only recovering from a failure keeps what little it has left.
+   */
+  default boolean isShedding() {
+    return false;
+  }
+
+  /** Returns whether this server sheds its work because it is about to stop. */
+  default boolean isLeaving() {
+    return false;
+  }
+
   /** Returns whether another server is slow because it is about to stop. */
   boolean isStopping(ServerId server);
 

@@ -1,18 +1,25 @@
 package tessera.liveness;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import tessera.base.ServerId;
 import tessera.liveness.Liveness.Verdict;
 
-/** Compares this server with the neighbours that would get its work if it declared itself slow. */
+/** Compares this server with its neighbours, which would get the work that it sheds. */
 final class Neighbourhood {
-  /** A disk is late only if it is this many times later than the neighbours' median. */
-  private static final int LATE_DISK_FACTOR = 4;
+  /** A disk or a host is bad only if it is this many times worse than the neighbours' median. */
+  private static final int OUTLIER_FACTOR = 4;
 
+  private final ServerId self;
+  private final Collection<HeartbeatMonitor> neighbours;
   private final List<HeartbeatMonitor> takers;
 
   Neighbourhood(ServerId self, Collection<HeartbeatMonitor> neighbours) {
+    this.self = self;
+    this.neighbours = neighbours;
     List<HeartbeatMonitor> well =
         neighbours.stream()
             .filter(it -> it.flapDamper().verdict() == Verdict.ALIVE && !it.isSlow())
@@ -24,13 +31,12 @@ final class Neighbourhood {
   }
 
   /**
-   * Returns whether this server is saturated by work for which the others have no time either. If
-   * it shed that work, the next server would be saturated and shed its own, until the last one had
-   * all the tokens.
+   * Returns whether the others have time for this server's work. If it shed that work regardless,
+   * the next server would fall behind and shed its own, until the last one had all the tokens.
    *
    * @param ownLoad see {@link Liveness#announceLoad}
    */
-  boolean hasNoRoomFor(Vitals own, long ownLoad) {
+  boolean haveTimeFor(Vitals own, long ownLoad) {
     double sparePercent = 0;
     double movablePercent = 0;
     double load = 0;
@@ -44,15 +50,33 @@ final class Neighbourhood {
         load == 0
             ? own.movablePercent()
             : Math.min(own.movablePercent(), movablePercent * ownLoad / load);
-    return own.isSaturated() && sparePercent <= neededPercent;
+    return sparePercent > neededPercent;
   }
 
-  /** Returns whether this server's disk is far later than the others'. */
-  boolean hasQuickerDisks(Vitals own) {
-    if (takers.isEmpty()) {
-      return false;
+  /** Returns whether a figure is far higher here than on most other hosts that are alive. */
+  boolean isOutlier(Vitals own, ToIntFunction<Vitals> figure) {
+    int[] theirs =
+        neighbours.stream()
+            .filter(it -> it.flapDamper().verdict() == Verdict.ALIVE && !it.server().sameHost(self))
+            .mapToInt(it -> figure.applyAsInt(it.vitals()))
+            .sorted()
+            .toArray();
+    return theirs.length > 0
+        && figure.applyAsInt(own) >= OUTLIER_FACTOR * theirs[theirs.length / 2];
+  }
+
+  /** One troubled machine must not outvote the others by the number of its lanes. */
+  int countHosts(Predicate<HeartbeatMonitor> test) {
+    var hosts = new HashSet<ServerId>();
+    for (HeartbeatMonitor neighbour : neighbours) {
+      if (test.test(neighbour)) {
+        hosts.add(neighbour.server().host());
+      }
     }
-    int[] millis = takers.stream().mapToInt(it -> it.vitals().diskMillis()).sorted().toArray();
-    return own.diskMillis() >= LATE_DISK_FACTOR * millis[millis.length / 2];
+    return hosts.size();
+  }
+
+  int countSlowHosts() {
+    return countHosts(it -> it.isSlow() && !it.server().sameHost(self));
   }
 }

@@ -17,7 +17,19 @@ final class VitalsMeter {
   /** Writes that each take two ticks may be seen late at only half of them. */
   private static final double LATE_SHARE = 0.4;
 
+  /** The usual delay counts ticks and not time, and caps each, so that one pause hardly shows. */
+  private static final int AVERAGED_TICKS = 30;
+
+  private static final long LONGEST_DELAY_NANOS = MILLISECONDS.toNanos(40);
+
+  /**
+   * An event loop that shares full processors may seem to have time, since the other threads are
+   * what is behind. Batching frees more of a processor than of a loop, so they count for less.
+   */
+  private static final int PROCESSOR_DISCOUNT = 20;
+
   private long sampledNanos;
+  private double usualDelayNanos;
   private long busyNanosBefore;
   private double busyShare;
   private double writeNanos;
@@ -25,6 +37,8 @@ final class VitalsMeter {
   private double lateWriteShare;
   private long pendingNanosBefore;
   private boolean hasLateWrites;
+  private int processorPercent;
+  private int stolenPercent;
   private Vitals vitals = Vitals.IDLE;
 
   /** Takes the tick's delay, the event loop's total working time, and the oldest write's age. */
@@ -39,6 +53,8 @@ final class VitalsMeter {
     writeNanos += weight * (Math.min(pendingNanos, LONGEST_SAMPLE_NANOS) - writeNanos);
     // Threads that wait for a processor make writes look late too, and they delay the ticks.
     tickDelayNanos += weight * (Math.min(delayNanos, LONGEST_SAMPLE_NANOS) - tickDelayNanos);
+    usualDelayNanos +=
+        (Math.min(delayNanos, LONGEST_DELAY_NANOS) - usualDelayNanos) / AVERAGED_TICKS;
     boolean isLate = pendingNanos >= LATE_WRITE_NANOS + 4 * tickDelayNanos;
     lateWriteShare += weight * ((isLate ? 1 : 0) - lateWriteShare);
     if (pendingNanos < pendingNanosBefore + elapsedNanos) {
@@ -49,7 +65,15 @@ final class VitalsMeter {
     busyNanosBefore = busyNanos;
     vitals =
         new Vitals(
-            (int) Math.round(100 * busyShare), (int) Math.min(MAX_DISK_MILLIS, writeNanos / 1e6));
+            (int) Math.max(Math.round(100 * busyShare), processorPercent - PROCESSOR_DISCOUNT),
+            (int) Math.min(MAX_DISK_MILLIS, writeNanos / 1e6),
+            stolenPercent,
+            (int) (usualDelayNanos / 1e6));
+  }
+
+  void setProcessors(int busyPercent, int stolenPercent) {
+    this.processorPercent = busyPercent;
+    this.stolenPercent = stolenPercent;
   }
 
   /** Whether writes do end, but were late for much of the last second. */

@@ -49,7 +49,7 @@ final class SeedProberTest {
   @Test
   void aSeedThatIsBehindMeetsFewServersButNotNone() {
     TestServer seed = start(SEEDS.get(0));
-    seed.links.onBacklog();
+    seed.links.setBacklogged(true);
     for (int i = 0; i < 20; i++) {
       startAlone(new Address("server" + i, 1)).links.greetInTurn(List.of(seed.address));
     }

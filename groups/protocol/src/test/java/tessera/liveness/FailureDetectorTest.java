@@ -342,15 +342,15 @@ final class FailureDetectorTest {
   @Test
   void aStarvedServerIsSlowUnlessManyOthersAre() {
     monitorEachOther();
-    b.detector.setStarved(true);
+    b.detector.setProcessors(0, 20);
     network.runMillis(500);
-    a.detector.setStarved(true);
+    a.detector.setProcessors(0, 20);
     network.runMillis(500);
     assertThat(a.detector.isSlow(b.id)).isTrue();
     assertThat(b.detector.isSlow(a.id)).isFalse();
 
-    b.detector.setStarved(false);
-    network.runMillis(4_000);
+    b.detector.setProcessors(0, 0);
+    network.runMillis(11_000);
 
     assertThat(a.detector.isSlow(b.id)).isFalse();
     assertThat(b.detector.isSlow(a.id)).isTrue();

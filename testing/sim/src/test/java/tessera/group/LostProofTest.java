@@ -110,7 +110,7 @@ class LostProofTest extends GroupScenario {
 
   @Test
   void aCleanStopBesideASlowPeerCostsNoProofAfterAReboot() {
-    fleet.server(D).inNextTurn(() -> fleet.server(D).node(0).stack().setStarved(true));
+    fleet.server(D).inNextTurn(() -> fleet.server(D).node(0).stack().setProcessors(0, 50));
     fleet.runUntil(() -> server.node(0).stack().liveness().isSlow(D));
     server.stayBooted(false);
     stopCleanly();

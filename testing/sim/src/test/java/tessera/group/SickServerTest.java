@@ -86,6 +86,63 @@ final class SickServerTest extends GroupScenario {
   }
 
   @Test
+  void aServerKeepsItsTokenAfterOnePauseButNotAfterTwo() {
+    begin(THREE);
+    confirmVia(D);
+
+    pauseUnreplaced();
+    assertThat(board.hasSequencer(D)).isTrue();
+
+    fleet.runFor(ofSeconds(12));
+    pauseUnreplaced();
+    assertThat(board.hasSequencer(D)).isFalse();
+  }
+
+  /** The other members do not reach each other meanwhile, and so cannot replace the sequencer. */
+  private void pauseUnreplaced() {
+    network.cut(E, F);
+    fleet.pause(D);
+    fleet.runFor(ofSeconds(1));
+    fleet.resume(D);
+    fleet.runFor(ofMillis(500));
+    network.heal();
+    fleet.runFor(ofSeconds(2));
+  }
+
+  @Test
+  void aServerOnRationsStillCountsAndItsDeathIsStillNoticed() {
+    begin(THREE);
+    fleet.crash(F);
+    confirmVia(D);
+    fleet.runFor(ofSeconds(1));
+    long suspicions = fleet.server(D).metric("suspicions_total");
+
+    keepBacklogged(E, ofSeconds(3));
+    long sent = fleet.server(E).metric("datagrams_sent_total");
+    keepBacklogged(E, ofSeconds(3));
+    assertThat(fleet.server(E).metric("datagrams_sent_total") - sent).isLessThan(30);
+    confirmVia(D);
+    for (int i = 0; i < 120; i++) {
+      fleet.server(E).stack().links().setBacklogged(false);
+      fleet.runFor(ofMillis(100));
+    }
+    assertThat(fleet.server(D).metric("suspicions_total")).isEqualTo(suspicions);
+    assertThat(timeOf(() -> confirmVia(D))).isLessThan(ofMillis(50));
+
+    keepBacklogged(E, ofSeconds(3));
+    fleet.pause(E);
+    fleet.runFor(ofSeconds(6));
+    assertThat(awaitedBy(D)).contains(E);
+  }
+
+  private void keepBacklogged(ServerId server, Duration duration) {
+    for (int i = 0; i < duration.dividedBy(GAP); i++) {
+      fleet.server(server).stack().links().setBacklogged(true);
+      fleet.runFor(GAP);
+    }
+  }
+
+  @Test
   void aServerThatReturnsGetsItsTokenBackOnlyWhenItHasTime() {
     begin(THREE);
     confirmVia(D, book("aurora", "B1", 0, 10));

@@ -135,6 +135,27 @@ class BusyBoardTest {
   }
 
   @Test
+  void aServerThatHasLostItsTokensGetsThemBackFromOneWithManyThoughABoardIsBusy() {
+    var boards = new ArrayList<SimulatedBoard>();
+    for (int i = 0; i < 18; i++) {
+      boards.add(fleet.createBoard("other" + i, B, A, C));
+    }
+    SimulatedBoard returning = fleet.createBoard("returning", C, B, A);
+    boards.add(returning);
+    fleet.pause(C);
+    fleet.runUntil(() -> returning.hasSequencer(B));
+    fleet.resume(C);
+    offer(1_100, Duration.ZERO);
+
+    for (int round = 0; round < 2_200 && !returning.hasSequencer(C); round++) {
+      boards.forEach(board -> fleet.planner("ines").via(B).submit(board));
+      fleet.runFor(Duration.ofMillis(7));
+    }
+
+    assertThat(returning.hasSequencer(C)).isTrue();
+  }
+
+  @Test
   void creatingManyBoardsAtOnceMovesNoneOfTheirTokens() {
     var created = new ArrayList<SimulatedBoard>();
     for (int i = 0; i < 1_500; i++) {

@@ -18,10 +18,10 @@ import tessera.group.store.GroupLog;
 /**
  * Decides whether the sequencer keeps the ordering token and, if not, which member receives it.
  *
- * <p>The token leaves a server that has a full disk, is slow, or is leaving the roster. Otherwise a
- * quiet group's token returns to the preferred sequencer, which is the roster's first server, and a
- * busy group's token goes to the server that the {@link SequencerBalancer} chooses. No token
- * returns to a server while that server is reserved for a group with heavy traffic, or is
+ * <p>The token leaves a server that has a full disk, sheds its work, or is leaving the roster.
+ * Otherwise a quiet group's token returns to the preferred sequencer, which is the roster's first
+ * server, and a busy group's token goes to the server that the {@link SequencerBalancer} chooses.
+ * No token returns to a server while that server is reserved for a group with heavy traffic, or is
  * saturated.
  *
  * <p>Only the sequencer admits a server to the view. So the token also goes to a member that
@@ -102,7 +102,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     boolean isSettled = true;
     for (GroupPeer peer : components.peers().all()) {
       boolean replacesSlowSequencer =
-          self.isSlow() && (peer.isSteady() || (!peer.isSlow() && !hasSteadyTaker()));
+          self.isShedding() && (peer.isSteady() || (!peer.isSlow() && !hasSteadyTaker()));
       if (isEligible(peer)
           && ((mustGo && !(peer.isSlow() && hasTakerThatIsNotSlow()))
               || replacesSlowSequencer
@@ -212,7 +212,7 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     StepTrigger trigger = components.trigger();
     SequencerBalancer balancer = resources.balancer();
     if (trigger.isPast(stayUntilNanos)
-        && (balancer.isReserved(preferred.server())
+        && (balancer.relieves(preferred.server())
             || missesAnyone(preferred)
             || !balancer.hasTimeForTokens(preferred.server()))) {
       stayUntilNanos = trigger.nowNanos() + STAY_NANOS;

@@ -230,6 +230,11 @@ public final class GroupPeer implements Links.Source {
     return neighbour.isSlow();
   }
 
+  /** See {@link Liveness#isShedding}. It is known only of this server itself. */
+  public boolean isShedding() {
+    return neighbour.isShedding();
+  }
+
   /** Returns whether the peer has the disk space and the memory for new messages. */
   public boolean hasRoom() {
     return neighbour.hasRoom() && !memberStatus.lacksMemory() && !memberStatus.lacksDisk();

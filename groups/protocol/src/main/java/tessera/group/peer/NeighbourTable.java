@@ -223,6 +223,10 @@ public final class NeighbourTable {
       return slow;
     }
 
+    boolean isShedding() {
+      return slow && server.equals(self.server()) && liveness.isShedding();
+    }
+
     boolean hasRoom() {
       return room;
     }

@@ -39,9 +39,6 @@ public final class CatchUpLimiter {
   /** A transfer of this size needs little memory, and little of its donor's time. */
   private static final long SMALL_BYTES = 32 << 10;
 
-  /** The usual permits are taken to last this long at most, which bounds the rate of any more. */
-  private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
-
   private final int count;
   private final BooleanSupplier isBehind;
   private final Clock clock;
@@ -49,7 +46,6 @@ public final class CatchUpLimiter {
   private final Set<StepTrigger> waiting = new LinkedHashSet<>();
   private int permits;
   private int taken;
-  private long lastTakenNanos;
   private long averageBytes;
   private long nextNanos;
   private long gatheredNanos;
@@ -73,7 +69,6 @@ public final class CatchUpLimiter {
       waiting.add(replica);
       return false;
     }
-    lastTakenNanos = clock.nanos();
     if (++taken == count) {
       gatheredNanos = clock.nanos() + GATHER_NANOS;
     }
@@ -110,9 +105,6 @@ public final class CatchUpLimiter {
    */
   private boolean isPermitAvailable() {
     long dueNanos = Math.max(nextNanos, gatheredNanos);
-    if (taken >= count) {
-      dueNanos = Math.max(dueNanos, lastTakenNanos + ROUND_NANOS / count);
-    }
     if (taken < permits && clock.nanos() < dueNanos) {
       timer.setWithin(dueNanos - clock.nanos());
       return false;

@@ -25,7 +25,8 @@ import tessera.runtime.Clock;
  * <p>A server is <em>reserved</em> while it is a member of a group whose traffic is heavy and at
  * least half of the server's load, whether or not it is the sequencer. It passes the other tokens
  * that it uses to members that are not reserved, and those groups' clients follow the tokens. This
- * needs no view change.
+ * needs no view change. Only a server with a light load relieves it in that way. Otherwise one that
+ * had lost its tokens in a failure would count as reserved, and leave them all to the busiest.
  */
 public final class SequencerBalancer {
   public static final long WINDOW_NANOS = MILLISECONDS.toNanos(500);
@@ -140,8 +141,21 @@ public final class SequencerBalancer {
   }
 
   /** Whether that server last reported that it is reserved for a group with heavy traffic. */
-  public boolean isReserved(ServerId server) {
+  private boolean isReserved(ServerId server) {
     return liveness.load(server) % 2 == 1;
+  }
+
+  /** Whether this server keeps the tokens that it could return, to relieve a reserved one. */
+  public boolean relieves(ServerId server) {
+    return isReserved(server) && isLight(load);
+  }
+
+  private boolean couldRelieve(ServerId taker) {
+    return !isReserved(taker) && isLight(loadOf(taker));
+  }
+
+  private boolean isLight(long load) {
+    return load < HEAVY_FACTOR * busyEntries * WINDOWS_PER_SECOND;
   }
 
   /**
@@ -213,7 +227,7 @@ public final class SequencerBalancer {
         // A server behind a slow link looks idle, but would order far less than this one does.
         .filter(taker -> !liveness.isDistant(taker) && hasTimeForTokens(taker))
         .min(
-            Comparator.<ServerId, Boolean>comparing(this::isReserved)
+            Comparator.<ServerId, Boolean>comparing(taker -> !couldRelieve(taker))
                 .thenComparingLong(this::loadOf))
         .filter(taker -> isBetterOff(token, taker, weight))
         .ifPresent(
@@ -225,7 +239,7 @@ public final class SequencerBalancer {
   }
 
   private boolean isBetterOff(Tally token, ServerId taker, long weight) {
-    if (isReserved() != isReserved(taker)) {
+    if (isReserved() ? couldRelieve(taker) : relieves(taker)) {
       // All members of a heavy group are reserved, or are about to be.
       return isReserved() && trafficOf(token.entries) != Traffic.HEAVY;
     }

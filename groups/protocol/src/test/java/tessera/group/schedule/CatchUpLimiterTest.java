@@ -38,7 +38,7 @@ final class CatchUpLimiterTest {
 
   @Test
   void lateAnswersDoNotSlowSmallCatchUpsUnlessThisServerIsBehind() {
-    assertThat(catchUpsInTenSeconds(1_000, false)).isBetween(700, 1_010);
+    assertThat(catchUpsInTenSeconds(1_000, false)).isBetween(1_700, 64 * 34);
     assertThat(catchUpsInTenSeconds(1_000, true)).isBetween(60, 70);
     assertThat(catchUpsInTenSeconds(1 << 20, false)).isBetween(60, 70);
   }

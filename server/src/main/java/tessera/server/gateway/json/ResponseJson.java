@@ -118,6 +118,9 @@ public final class ResponseJson {
     if (reply.sooner() != null) {
       json.field("try", reply.sooner().toString());
     }
+    if (reply.isSlow()) {
+      json.field("slow", true);
+    }
   }
 
   /**

@@ -98,6 +98,9 @@ final class ApiJson {
     if (reply.sooner() != null) {
       json.put("try", reply.sooner().name());
     }
+    if (reply.isSlow()) {
+      json.put("slow", true);
+    }
     Answer answer = reply.answer();
     if (answer instanceof Answer.Confirmed confirmed) {
       ObjectNode seqs = json.put("status", "confirmed").putObject("seqs");

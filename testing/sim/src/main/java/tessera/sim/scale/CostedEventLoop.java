@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tessera.admission.BatchingPolicy;
+import tessera.admission.StolenTimeMonitor;
 import tessera.api.Service;
 import tessera.base.Address;
 import tessera.node.Node;
@@ -79,6 +80,7 @@ final class CostedEventLoop {
   private final Runnable beginTurn = this::beginTurnIfDue;
   private final Runnable read = this::read;
   private final BatchingPolicy batching = new BatchingPolicy(1, this::workedNanos);
+  private final StolenTimeMonitor stolenTime;
 
   /** The gateway's work that waits for the end of its pacing interval. */
   private final List<Runnable> forGateway = new ArrayList<>();
@@ -98,6 +100,7 @@ final class CostedEventLoop {
   CostedEventLoop(SimulatedMachine machine, CostModel costs, long nanos, boolean isCold) {
     this.machine = machine;
     this.costs = costs;
+    this.stolenTime = new StolenTimeMonitor(machine::stolenNanos);
     this.warmNanos = isCold ? nanos + COLD_NANOS : 0;
     this.core = new SharedCore(costs.wake());
     Node node = machine.node();
@@ -224,6 +227,10 @@ final class CostedEventLoop {
       batching.onTurn(inputs, clientWakeUps + (hasToldClients ? 1 : 0), nanos - turnNanos, nanos);
       machine.node().stack().clock().addBusyNanos(nanos - turnNanos);
       machine.node().stack().links().setGap(batching.linkGapNanos());
+      machine
+          .node()
+          .stack()
+          .setProcessors(batching.processorPercent(), stolenTime.percentAt(nanos));
       inputs = 0;
       clientWakeUps = 0;
       hasToldClients = false;

@@ -94,6 +94,17 @@ final class SceneOptions {
   @Option(names = "--slowest-cost", description = "Multiplies it again on the last server.")
   double slowestCost = 1;
 
+  // These model busy hosts. They are off so that runs compare with the recorded ones. Turn them on
+  // after a change to the handling of slow servers. See journal/decisions/limping-servers.md.
+  @Option(
+      names = "--stolen",
+      split = ",",
+      description = "The percentage of their time that the first servers lose to a hypervisor.")
+  List<Integer> stolenPercents = List.of();
+
+  @Option(names = "--stall-millis", description = "The mean time that it withholds at once.")
+  int stallMillis = 20;
+
   @Option(names = "--cold", description = "How many times slower a JVM is when it starts.")
   double cold = 5;
 

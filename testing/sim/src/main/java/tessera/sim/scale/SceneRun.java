@@ -159,6 +159,7 @@ final class SceneRun {
   private void runUnderLoad() {
     setUpBoards();
     startCharging(false);
+    startStealing();
     startLoad();
     if (options.scene != Scene.CALM) {
       runFor(options.every);
@@ -341,6 +342,17 @@ final class SceneRun {
   private void startCharging(boolean isCold) {
     long nanos = fleet.timeline().nanos();
     fleet.machines().forEach(machine -> machine.startCharging(costsOf(machine), nanos, isCold));
+  }
+
+  private void startStealing() {
+    for (int i = 0; i < options.stolenPercents.size(); i++) {
+      int percent = options.stolenPercents.get(i);
+      if (percent > 0) {
+        long nanos = fleet.timeline().nanos();
+        var thief = new Hypervisor(percent, options.stallMillis * MILLIS, nanos, random.split());
+        fleet.machines().get(i).setHypervisor(thief);
+      }
+    }
   }
 
   private CostModel costsOf(SimulatedMachine machine) {

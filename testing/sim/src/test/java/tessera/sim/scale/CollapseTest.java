@@ -16,7 +16,7 @@ import tessera.sim.world.ScenarioSeed;
 class CollapseTest {
   @Test
   @ExpectedToFail(
-      value = "its peers send it more than it can handle until its code is compiled",
+      value = "on rations it needs another three seconds",
       withExceptions = AssertionError.class)
   void aMachineThatCannotReadAllItsDatagramsRejoinsBeforeItsCodeIsWarm() {
     List<Sample> samples =
@@ -96,6 +96,14 @@ class CollapseTest {
     assertThat(samples).anyMatch(sample -> sample.longestMillis() > 7_000);
     assertThat(samples).allMatch(sample -> sample.longestMillis() < 17_000);
     assertThat(last(samples).waiting()).isLessThan(20);
+  }
+
+  @Test
+  void aServerThatLosesAFifthOfItsTimeDoesNotDecideTheTail() {
+    List<Sample> samples = run("--servers 12 --pipelined --stolen 20 --seconds 18 --every 9");
+
+    assertThat(Sample.percentileMillis(last(samples).latencies().onQuietBoards(), 99))
+        .isLessThan(22);
   }
 
   @Test
