@@ -60,6 +60,7 @@
 - [A late server is not dead, and a zone returns gently](late-is-not-dead.md)
 - [An idle log that stayed one segment over its budget](late-spare-segment.md)
 - [The launcher: builds named by a hash of their sources](launcher.md)
+- [Servers that lose part of their time](limping-servers.md)
 - [Link sessions: telling a restarted server from its earlier process](link-sessions.md)
 - [Ten thousand ordered streams on one link, with no state for idle ones](link-streams.md)
 - [A failure detector that reacts within 400 ms and tolerates packet loss](liveness.md)
@@ -97,7 +98,7 @@
 - [Checking real servers from their clients' records](promise-checker.md)
 - [Restarts that do not depend on the history](quick-restarts.md)
 - [Random roster changes in the simulator](random-roster-changes.md)
-- [A late server is sent less](rations.md)
+- [A server that cannot read its datagrams asks for fewer](rations.md)
 - [A sole survivor is rebuilt before its era](rebuilding-a-sole-survivor.md)
 - [A command keeps its own record of a rescue](records-of-rescues.md)
 - [A server remembers on disk which deleted groups it has erased](remembering-deletions.md)

@@ -155,7 +155,7 @@ public final class SequencerBalancer {
   }
 
   private boolean isLight(long load) {
-    return load < HEAVY_FACTOR * busyEntries * WINDOWS_PER_SECOND;
+    return load < (long) HEAVY_FACTOR * busyEntries * WINDOWS_PER_SECOND;
   }
 
   /**
