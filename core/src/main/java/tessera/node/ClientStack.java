@@ -61,14 +61,7 @@ final class ClientStack {
     var multiBoard =
         new MultiBoardRequestHandler(
             stack.self(), resolver, stepSender, new AppRegistry(boardStack.apps), heap, deadlines);
-    AdmissionQueue.Handler edits =
-        (edit, deadlineNanos, reply) -> {
-          if (edit.parts().size() > 1) {
-            multiBoard.edit(edit, deadlineNanos, reply);
-          } else {
-            resolver.submit(edit.parts().get(0).board(), edit, deadlineNanos, reply);
-          }
-        };
+    var edits = new EditRouter(resolver, multiBoard);
     this.admission = new AdmissionQueue(AdmissionSettings.DEFAULT, edits, clock, metrics);
     this.ownReplicas =
         new OwnReplicas(

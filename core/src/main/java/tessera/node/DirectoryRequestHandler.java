@@ -8,9 +8,6 @@ import tessera.api.Command;
 import tessera.api.MultiBoardStep;
 import tessera.api.Report;
 import tessera.api.Request;
-import tessera.backup.BackupRequestHandler;
-import tessera.control.admin.CommandHandler;
-import tessera.control.fleet.CreateBoardHandler;
 import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
@@ -26,16 +23,14 @@ import tessera.routing.Route;
 import tessera.routing.RoutingRefusals;
 
 /**
- * Dispatches the requests that need the whole directory. A keeper serves them, for its own clients
- * and for other servers. Any other server forwards them to a keeper.
+ * Dispatches the requests that need the whole directory. A keeper serves them, mostly through its
+ * {@link Host}, for its own clients and for other servers. Any other server forwards them to a
+ * keeper.
  */
 record DirectoryRequestHandler(
     DirectoryMirror mirror,
     DirectoryForwarder directoryForwarder,
-    CreateBoardHandler creations,
-    CommandHandler commands,
-    BoardDescriber describer,
-    BackupRequestHandler backupHandler,
+    HostLink host,
     BoardResolver resolver,
     ClusterInspector inspector,
     ExcerptPublisher excerptPublisher,
@@ -55,16 +50,7 @@ record DirectoryRequestHandler(
   void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
     if (!mirror.isWhole() && !declaresAllKeepersLost(request)) {
       directoryForwarder.refer(request, deadlineNanos, answer);
-    } else if (request instanceof Request.CreateBoard create) {
-      creations.submit(create, deadlineNanos, answer);
-    } else if (request instanceof BackupRequest.ListBoards list) {
-      backupHandler.list(list, deadlineNanos, answer);
-    } else if (request instanceof BackupRequest.Enter enter) {
-      backupHandler.enter(enter, deadlineNanos, answer);
-    } else if (request instanceof BackupRequest.Succeed succeed) {
-      backupHandler.succeed(succeed, deadlineNanos, answer);
-    } else if (request instanceof BackupRequest.Retire retire) {
-      backupHandler.retire(retire, deadlineNanos, answer);
+
     } else if (request instanceof Command.ListServers) {
       answer.accept(ClusterCheck.rollOf(mirror.directory()));
     } else if (request instanceof Command.Recall recall) {
@@ -73,13 +59,8 @@ record DirectoryRequestHandler(
       findPurged(find.board(), deadlineNanos, answer);
     } else if (request instanceof Command.FindEra find) {
       findEra(find.board(), deadlineNanos, answer);
-    } else if (request instanceof Command.Describe describe) {
-      describer.submit(describe, deadlineNanos, answer);
-    } else if (request instanceof Command command) {
-      commands.submit(command, deadlineNanos, answer);
     } else {
-      answer.accept(
-          new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a request to the directory"));
+      host.submit(request, deadlineNanos, answer);
     }
   }
 

@@ -9,7 +9,6 @@ import tessera.control.fleet.FormatFollower;
 import tessera.control.fleet.HeapRelief;
 import tessera.control.fleet.HistoryReporter;
 import tessera.control.fleet.RateReporter;
-import tessera.control.fleet.Rebalancer;
 import tessera.control.fleet.ReplicaLifecycle;
 import tessera.control.fleet.RoomReporter;
 import tessera.control.fleet.RosterReconciler;
@@ -20,7 +19,7 @@ import tessera.group.GroupNode;
 import tessera.group.replica.ReplicaManager;
 import tessera.runtime.Clock;
 
-/** Makes a {@link Node}'s replicas match the directory, and keeps the fleet in balance. */
+/** Makes a {@link Node}'s replicas match the directory, and reports their load. */
 final class FleetControl {
   final DownReporter downReporter;
   final BoardBootstrap boardBootstrap;
@@ -80,8 +79,8 @@ final class FleetControl {
         stack.clock());
   }
 
-  /** Starts the reports on room and load, and the moves of replicas that follow from them. */
-  void startBalancing(
+  /** Starts the reports on room and load, by which the directory moves replicas. */
+  void startReports(
       NodeConfig config,
       GroupNode stack,
       Archive archive,
@@ -92,7 +91,6 @@ final class FleetControl {
     DirectoryMirror mirror = directoryStack.mirror;
     DirectoryClient directory = directoryStack.directory;
 
-    mirror.addListener(new Rebalancer(config.fleet(), mirror, directory, boards, clock));
     new RoomReporter(
             stack.self(),
             () -> stack.log().isDiskFull() || archive.isStuck(),

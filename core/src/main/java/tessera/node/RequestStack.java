@@ -6,15 +6,11 @@ import java.util.function.Supplier;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Siblings;
-import tessera.backup.BackupRequestHandler;
 import tessera.base.ServerId;
 import tessera.board.BoardTable;
 import tessera.board.HistoryCopier;
-import tessera.control.admin.CommandHandler;
-import tessera.control.fleet.CreateBoardHandler;
 import tessera.control.fleet.HistoryPlan;
 import tessera.control.survey.AuditCopies;
-import tessera.control.survey.CopyLister;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.BoardLocationCache;
 import tessera.discovery.BoardResolver;
@@ -42,9 +38,7 @@ final class RequestStack {
       GroupNode stack,
       BoardStack boardStack,
       DirectoryStack directoryStack,
-      FleetControl fleet,
-      Surveys surveys,
-      CommandHandler commands,
+      HostLink host,
       Supplier<AuditCopies> auditCopies,
       Supplier<CopyRefill> copyRefill,
       Siblings<RequestStack> siblings) {
@@ -79,17 +73,7 @@ final class RequestStack {
             clock,
             stack.metrics());
     historyPlan.applyTo(historyCopier, clock);
-    var creations =
-        new CreateBoardHandler(
-            config.apps(),
-            directoryStack.versions,
-            mirror,
-            directory,
-            router,
-            fleet.boardBootstrap,
-            fleet.downReporter,
-            surveys.fleetSurvey::gather,
-            deadlines);
+
     this.inspector =
         new ClusterInspector(
             name,
@@ -112,21 +96,12 @@ final class RequestStack {
             router,
             boardStack.monitoredServers,
             stack.liveness());
-    var backupHandler =
-        new BackupRequestHandler(
-            config.apps(),
-            mirror,
-            directory,
-            new CopyLister(name, surveys.fleetSurvey, deadlines),
-            fleet.downReporter::serversDown);
+
     this.directoryRequests =
         new DirectoryRequestHandler(
             mirror,
             directoryStack.directoryForwarder,
-            creations,
-            commands,
-            new BoardDescriber(commands, mirror, resolver, deadlines),
-            backupHandler,
+            host,
             resolver,
             inspector,
             directoryStack.excerptPublisher,

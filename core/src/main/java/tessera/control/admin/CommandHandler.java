@@ -11,7 +11,6 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Command.Survey.Subject;
 import tessera.api.Report;
-import tessera.api.Siblings;
 import tessera.base.ServerId;
 import tessera.control.OpenCommand;
 import tessera.control.fleet.AppVersions;
@@ -25,7 +24,6 @@ import tessera.control.recovery.Vouching;
 import tessera.control.survey.CopyLister;
 import tessera.control.survey.FleetDiagnosis;
 import tessera.control.survey.FleetSurvey;
-import tessera.control.survey.LocalStatusReporter;
 import tessera.control.survey.SurveyAnalysis;
 import tessera.directory.BoardEntry;
 import tessera.directory.ChangeRejection;
@@ -51,7 +49,6 @@ public final class CommandHandler {
   private final DirectoryClient directory;
   private final DownReporter downReporter;
   private final FleetSurvey fleetSurvey;
-  private final Siblings<LocalStatusReporter> lanes;
   private final DirectoryRescue directoryRescue;
   private final CopyLister copyLister;
   private final StopClaims stopClaims;
@@ -68,7 +65,6 @@ public final class CommandHandler {
       DirectoryClient directory,
       DownReporter downReporter,
       FleetSurvey fleetSurvey,
-      Siblings<LocalStatusReporter> lanes,
       DirectoryRescue directoryRescue,
       ServerAdoption adoption,
       FenceLifting fenceLifting,
@@ -80,7 +76,7 @@ public final class CommandHandler {
     this.directory = directory;
     this.downReporter = downReporter;
     this.fleetSurvey = fleetSurvey;
-    this.lanes = lanes;
+
     this.directoryRescue = directoryRescue;
     this.copyLister = new CopyLister(self, fleetSurvey, deadlines);
     this.stopClaims = new StopClaims(self, mirror, fleetSurvey, deadlines);
@@ -102,19 +98,6 @@ public final class CommandHandler {
     } else {
       open++;
       new Call(command, deadlineNanos, answer).begin();
-    }
-  }
-
-  /** Serves the part of a command that another server has passed on. */
-  public void serve(Command command, Consumer<Answer> answer) {
-    if (command instanceof Command.Survey survey) {
-      fleetSurvey.gather(survey, answer::accept);
-    } else if (command instanceof Command.ClaimStop claim) {
-      answer.accept(fleetSurvey.claims().onClaim(claim));
-    } else if (command instanceof Command.Rescue rescue) {
-      Vouching.obey(rescue, lanes, answer);
-    } else {
-      directoryRescue.serve(command, answer);
     }
   }
 
