@@ -269,36 +269,34 @@ final class BoardAccount {
   }
 
   /**
-   * Submits an edit with room reserved for it until it is answered, or else refuses. Only applying
-   * an edit shows whether it enlarges a user's app, so without room the group tries it. That takes
-   * as long as saving the state, and is done for one edit at a time.
+   * Reserves room for an edit until the result is given its answer. Returns null if there is none.
    */
-  void withRoomFor(
-      BoardStateMachine current,
-      BoardMessage.Edit edit,
-      Consumer<Answer> answer,
-      CommitParticipant participant) {
-    Reservation reservation = tryToReserve(current, edit.opsJson(), false, answer);
-    if (reservation != null) {
-      participant.submit(edit, reservation);
-      return;
-    }
+  @Nullable Consumer<Answer> reserveFor(
+      BoardStateMachine current, BoardMessage.Edit edit, Consumer<Answer> answer) {
+    return tryToReserve(current, edit.opsJson(), false, answer);
+  }
+
+  /**
+   * Works like {@link #reserveFor}, for an edit that has no room and {@linkplain
+   * BoardMessage.Edit#mayNotGrow may not grow}. Only applying an edit shows whether it enlarges a
+   * user's app, so the group tries it. That takes as long as saving the state, and is done for one
+   * edit at a time.
+   */
+  @Nullable Consumer<Answer> beginTrial(
+      BoardStateMachine current, BoardMessage.Edit edit, Consumer<Answer> answer) {
     var trial = new Trial(edit.id(), Arrays.hashCode(edit.opsJson()), current.content().seq());
     if (!mayTry(current) || trial.equals(refusedTrial)) {
-      answer.accept(refuseGrowth());
-      return;
+      return null;
     }
     isTrying = true;
     reserve(0, 0, false, 1);
-    participant.submit(
-        edit.withoutGrowth(),
-        given -> {
-          isTrying = false;
-          reserve(0, 0, false, -1);
-          boolean grows = given.equals(BoardRefusals.noRoomToGrow());
-          refusedTrial = grows ? trial : null;
-          answer.accept(grows ? refuseGrowth() : given);
-        });
+    return given -> {
+      isTrying = false;
+      reserve(0, 0, false, -1);
+      boolean grows = given.equals(BoardRefusals.noRoomToGrow());
+      refusedTrial = grows ? trial : null;
+      answer.accept(grows ? refuseGrowth() : given);
+    };
   }
 
   /** A trial that ran the servers out of memory would be in their logs, and do so at each start. */
@@ -309,8 +307,9 @@ final class BoardAccount {
   }
 
   /**
-   * Works like {@link #withRoomFor}, for a part of a multi-board edit. That cannot be tried, so a
-   * user's app is asked to drop the edits that it keeps, which may make room for a resend.
+   * Runs the action with room reserved for a part of a multi-board edit, or else refuses. That
+   * cannot be tried, so a user's app is asked to drop the edits that it keeps, which may make room
+   * for a resend.
    */
   void withRoomToHold(
       BoardStateMachine current,
@@ -437,7 +436,7 @@ final class BoardAccount {
     return of.content().state() instanceof EraAware;
   }
 
-  private Answer refuseGrowth() {
+  Answer refuseGrowth() {
     counters.overloads().increment();
     return isOverQuota()
         ? BoardRefusals.overloaded(

@@ -19,8 +19,8 @@ import tessera.board.machine.BoardContent;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
+import tessera.board.multiboard.BoardSender;
 import tessera.board.multiboard.CommitParticipant;
-import tessera.board.multiboard.PendingRequests;
 import tessera.group.api.Group;
 
 /**
@@ -133,7 +133,7 @@ final class BoardInitializer {
       BackupRequest.Import step,
       long wallMillis,
       @Nullable Answer unfit,
-      PendingRequests pendingRequests,
+      BoardSender sender,
       Consumer<Answer> answer) {
     // A lack of memory also makes a replica unfit, and the operator must be told the cause.
     Answer early = holder.isEmpty() ? account.refusalOfRestore() : null;
@@ -145,7 +145,7 @@ final class BoardInitializer {
       answer.accept(early);
       return;
     }
-    pendingRequests.multicast(
+    sender.multicast(
         new BoardMessage.Imported(step, step instanceof BackupRequest.Open ? wallMillis : 0),
         given -> {
           account.release(growth);

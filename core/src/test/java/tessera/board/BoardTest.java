@@ -15,7 +15,7 @@ import tessera.api.EditId;
 import tessera.api.MultiBoardStep;
 import tessera.api.Request;
 import tessera.board.machine.BoardMessage;
-import tessera.board.multiboard.PendingRequests;
+import tessera.board.multiboard.BoardSender;
 import tessera.group.api.Group.Status;
 
 class BoardTest {
@@ -72,7 +72,7 @@ class BoardTest {
 
   @Test
   void editsAndReadsThatWaitAreBounded() {
-    for (int n = 1; n <= PendingRequests.MAX_IN_FLIGHT; n++) {
+    for (int n = 1; n <= BoardSender.MAX_IN_FLIGHT; n++) {
       assertThat(replica.submit(replica.edit(n, "1"))).isEmpty();
     }
     for (int i = 0; i < ReadHandler.MAX_WAITING; i++) {

@@ -50,8 +50,8 @@ final class HoldCheck {
     this.clock = clock;
   }
 
-  void submit(BoardMessage message, Consumer<Answer> answer) {
-    participant.multicast(message, new Submission(message, answer));
+  Consumer<Answer> guard(BoardMessage message, Consumer<Answer> answer) {
+    return new Submission(message, answer);
   }
 
   /**

@@ -15,13 +15,17 @@ import tessera.group.api.Group;
 import tessera.runtime.Clock;
 
 /**
- * Tracks the messages that this replica has multicast on behalf of a request, until each is
- * answered. The answer is "refused" only if the delivery itself says so, because a refusal promises
- * that the request has no effect.
+ * Multicasts this replica's messages to its group, and answers the request behind each when it is
+ * delivered. The answer is "refused" only if the delivery itself says so, because a refusal
+ * promises that the request has no effect.
  */
-public final class PendingRequests {
+public final class BoardSender {
   /** Beyond this many in flight on one board, new work is refused. */
   public static final int MAX_IN_FLIGHT = 16_384;
+
+  /** The answer of a replica that can no longer send. An earlier try may still be delivered. */
+  public static final Answer OUT_OF_TOUCH =
+      new Answer.Unknown("this replica lost touch with its group");
 
   /** A message that awaits its delivery. */
   private static final class InFlight {
@@ -54,7 +58,7 @@ public final class PendingRequests {
   /** It does not exist until this replica has a part in a multi-board edit. */
   private @Nullable LazySteps lazySteps;
 
-  public PendingRequests(Group group, ActiveFormat format, Clock clock) {
+  public BoardSender(Group group, ActiveFormat format, Clock clock) {
     this.format = format;
     this.group = group;
     this.clock = clock;
