@@ -230,7 +230,7 @@ final class BoardAccount {
     return need == MoveNeed.NONE ? bytesToMove() : countedBytes;
   }
 
-  /** See {@link Board#reserveRoomOn}. */
+  /** See {@link BoardRoom#reserveRoomOn}. */
   boolean reserveOn(List<ServerId> newcomers, MoveNeed need) {
     arrivals.releaseAllBut(newcomers);
     peakBytes = arrivals.isEmpty() ? countedBytes : peakBytes;

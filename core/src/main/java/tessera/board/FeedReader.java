@@ -105,7 +105,7 @@ record FeedReader(Board board, ReadHandler reads, CommitParticipant participant)
           Consumer<Answer> found = given -> answer.accept(asState(given, era));
           if (request.fromSeq().isPresent()) {
             long fromSeq = Math.min(request.fromSeq().getAsLong(), board.seq());
-            board.past(new PastRequest.Oldest(request.board(), fromSeq), found);
+            board.queries().past(new PastRequest.Oldest(request.board(), fromSeq), found);
           } else {
             reads.showAtLeast(board.seq(), found);
           }

@@ -69,13 +69,17 @@ final class MarksHandler {
   }
 
   private void show(Request.Read request, Consumer<Answer> answer) {
-    board.readEvenIfDeleted(
-        request,
-        shown ->
-            answer.accept(
-                shown instanceof Answer.Found && request.atLeast().isEmpty() && board.isDeleted()
-                    ? Answer.Invalid.deleted(board.name())
-                    : withFacts(shown)));
+    board
+        .queries()
+        .readEvenIfDeleted(
+            request,
+            shown ->
+                answer.accept(
+                    shown instanceof Answer.Found
+                            && request.atLeast().isEmpty()
+                            && board.isDeleted()
+                        ? Answer.Invalid.deleted(board.name())
+                        : withFacts(shown)));
   }
 
   /** Turns a shown state into the answer to a client's read. */

@@ -40,9 +40,9 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
       reads.historyForBackup(page.asHistory(), answer);
     } else if (request instanceof PastRequest.Present) {
       var read = new Request.Read(request.board(), OptionalLong.empty());
-      board.read(read, given -> answer.accept(asPast(given)));
+      board.queries().read(read, given -> answer.accept(asPast(given)));
     } else if (request instanceof PastRequest.Reach reach) {
-      board.retention(reach.asRetention(), given -> addOldestState(reach, given, answer));
+      board.queries().retention(reach.asRetention(), given -> addOldestState(reach, given, answer));
     } else {
       oldest((PastRequest.Oldest) request, answer);
     }

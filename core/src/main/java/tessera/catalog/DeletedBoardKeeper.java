@@ -208,9 +208,11 @@ final class DeletedBoardKeeper implements DirectoryMirror.Listener {
 
     private void onAnswer(Answer given) {
       if (given instanceof Answer.Reached age && age.seq() >= retentionMillis && --missing == 0) {
-        board.serve(
-            new CatalogRequest.SetMarks(board.name(), marks.then(BoardMarks.Condition.EXPIRED)),
-            outcome -> {});
+        board
+            .queries()
+            .serve(
+                new CatalogRequest.SetMarks(board.name(), marks.then(BoardMarks.Condition.EXPIRED)),
+                outcome -> {});
       }
     }
   }

@@ -80,7 +80,7 @@ final class LocalReplicaHandler {
     String name = displacedName != null ? displacedName : board.name();
     Answer refusal = refusalBy(board, request);
     if (request instanceof Request.HistoryCopy copy) {
-      board.shareHistory(copy, answer);
+      board.queries().shareHistory(copy, answer);
     } else if (refusal != null) {
       reply.accept(new Reply(refusal, null));
     } else if (board.isCreated() && !isFor(name, request)) {
@@ -128,17 +128,17 @@ final class LocalReplicaHandler {
     } else if (request instanceof MultiBoardStep step) {
       board.step(step, answer);
     } else if (request instanceof Request.Read read) {
-      board.read(read, given -> answer.accept(unlessFenced(board, read, given)));
+      board.queries().read(read, given -> answer.accept(unlessFenced(board, read, given)));
     } else if (request instanceof Request.History history) {
-      board.history(history, answer);
+      board.queries().history(history, answer);
     } else if (request instanceof PastRequest past) {
-      board.past(past, given -> answer.accept(unlessFenced(board, past, given)));
+      board.queries().past(past, given -> answer.accept(unlessFenced(board, past, given)));
     } else if (request instanceof Request.EraCheck check) {
-      board.checkEra(check, answer);
+      board.queries().checkEra(check, answer);
     } else if (request instanceof Request.Retention retention) {
-      board.retention(retention, answer);
+      board.queries().retention(retention, answer);
     } else if (request instanceof CatalogRequest.ToBoard catalog) {
-      board.serve(catalog, answer);
+      board.queries().serve(catalog, answer);
     } else if (request instanceof Request.Barrier) {
       barrier(board, answer);
     } else if (request instanceof BackupRequest archival) {
@@ -227,13 +227,17 @@ final class LocalReplicaHandler {
   private static void serveDisplaced(
       Board board, String name, Request request, Consumer<Answer> answer) {
     if (request instanceof Request.Read read) {
-      board.readEvenIfDeleted(
-          read,
-          given ->
-              answer.accept(
-                  given instanceof Answer.Found found ? renamed(found.snapshot(), name) : given));
+      board
+          .queries()
+          .readEvenIfDeleted(
+              read,
+              given ->
+                  answer.accept(
+                      given instanceof Answer.Found found
+                          ? renamed(found.snapshot(), name)
+                          : given));
     } else if (request instanceof Request.EraCheck check) {
-      board.checkEra(check, answer);
+      board.queries().checkEra(check, answer);
     } else if (request instanceof BackupRequest.Export export) {
       serveDisplaced(board, name, export.asRead(), read -> answer.accept(export.answerFrom(read)));
     } else {

@@ -284,9 +284,9 @@ final class ScriptedReplica implements Group {
     } else if (request instanceof MultiBoardStep step) {
       board.step(step, answers::add);
     } else if (request instanceof Request.Read read) {
-      board.read(read, answers::add);
+      board.queries().read(read, answers::add);
     } else {
-      board.history((Request.History) request, answers::add);
+      board.queries().history((Request.History) request, answers::add);
     }
     return answers;
   }

@@ -101,11 +101,11 @@ final class StateMachineTest {
   void aBoardThatIsStuckCanStillBeDeleted() {
     commitADivisionByZero();
 
-    north.board.seal();
+    north.board.closing().seal();
     north.deliverAll();
     north.ask(new MultiBoardStep.Release("north", 1));
 
-    assertThat(north.board.isWoundUp()).isTrue();
+    assertThat(north.board.closing().windUp()).isTrue();
   }
 
   @Test
@@ -171,7 +171,7 @@ final class StateMachineTest {
     List<String> seen = north.watch(OptionalLong.of(2));
     north.settle();
 
-    north.board.seal();
+    north.board.closing().seal();
     north.deliverAll();
     north.settle();
 

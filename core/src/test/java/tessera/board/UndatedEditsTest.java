@@ -89,8 +89,10 @@ class UndatedEditsTest {
 
   private Report.Retention requireAt(boolean isRequired) {
     var answers = new ArrayList<Answer>();
-    replica.board.retention(
-        Request.Retention.requiringAt(replica.board.name(), isRequired), answers::add);
+    replica
+        .board
+        .queries()
+        .retention(Request.Retention.requiringAt(replica.board.name(), isRequired), answers::add);
     replica.settle();
     replica.deliverAll();
     return (Report.Retention) answers.get(0);

@@ -223,13 +223,15 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
           || ageNanos > Math.max(1, rank) * HELP_AFTER_NANOS) {
         Integer days = plan.retainDays();
         if (days != null && replica.isCreated() && replica.machine().retainDays() != days) {
-          replica.retention(
-              new Request.Retention(board.name(), days),
-              answer -> {
-                if (answer instanceof Report) {
-                  schedule(board.name());
-                }
-              });
+          replica
+              .queries()
+              .retention(
+                  new Request.Retention(board.name(), days),
+                  answer -> {
+                    if (answer instanceof Report) {
+                      schedule(board.name());
+                    }
+                  });
         } else if (replica.isBegun()) {
           change(founding, new DirectoryChange.MarkFounded(board.name(), founding.group));
         } else if (!mirror.directory().awaitsId()) {

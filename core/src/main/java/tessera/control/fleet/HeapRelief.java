@@ -83,7 +83,8 @@ public final class HeapRelief {
   private boolean isLeaving(BoardEntry board, Board replica) {
     return board.leavers().contains(self)
         && (replica.group().roster().size() > board.replicas()
-            || board.newcomers().stream().allMatch(it -> replica.fitsOn(it, MoveNeed.DRAIN)));
+            || board.newcomers().stream()
+                .allMatch(it -> replica.room().fitsOn(it, MoveNeed.DRAIN)));
   }
 
   private boolean sendAway(BoardEntry board, Board replica) {

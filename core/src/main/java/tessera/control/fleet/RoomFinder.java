@@ -43,7 +43,10 @@ final class RoomFinder {
   DirectoryChange.@Nullable Redirect redirect(BoardEntry board, Board replica, MoveNeed need) {
     Directory directory = mirror.directory();
     Predicate<ServerId> fits =
-        server -> server.sameHost(self) ? replica.fitsHere(need) : replica.fitsOn(server, need);
+        server ->
+            server.sameHost(self)
+                ? replica.room().fitsHere(need)
+                : replica.room().fitsOn(server, need);
     List<ServerId> chosen = board.founding() == null ? board.newcomers() : board.involved();
     if (chosen.stream().allMatch(fits) || !directory.mayRedirect(board)) {
       return null;
@@ -55,7 +58,9 @@ final class RoomFinder {
   /** Works like {@link #redirect}, for a board that this server has no room to keep. */
   DirectoryChange.@Nullable Redirect sendAway(BoardEntry board, Board replica) {
     List<ServerId> roomy =
-        roomyFor(board, server -> !server.sameHost(self) && replica.fitsOn(server, MoveNeed.NONE));
+        roomyFor(
+            board,
+            server -> !server.sameHost(self) && replica.room().fitsOn(server, MoveNeed.NONE));
     return ifAcceptable(new DirectoryChange.Redirect(board.group(), board.target(), roomy, self));
   }
 

@@ -177,8 +177,8 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
       if (board == null || replica == null || mirror.needsSnapshot()) {
         open.remove(id);
         if (replica != null) {
-          replica.reserveRoomOn(List.of(), MoveNeed.NONE);
-          replica.setTooSmall(List.of());
+          replica.room().reserveRoomOn(List.of(), MoveNeed.NONE);
+          replica.room().setTooSmall(List.of());
         }
         continue;
       }
@@ -222,7 +222,7 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
   /** A move waits while a new member has no memory for the board, or has yet to say so. */
   private @Nullable Roster nextRoster(BoardEntry board, Board replica) {
     Task task = requireNonNull(open.get(board.group()));
-    replica.setTooSmall(List.of());
+    replica.room().setTooSmall(List.of());
     Roster next = mirror.directory().nextRoster(board);
     Roster installed = replica.group().roster();
     if (!installed.contains(self) && replica.group().lacksMemoryAt(self)) {
@@ -247,17 +247,19 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
             ? MoveNeed.NONE
             : needOf(replica.group(), task);
     // A learner that another member has invited may itself have taken the room that is missing.
-    if (replica.reserveRoomOn(newcomers, need)
+    if (replica.room().reserveRoomOn(newcomers, need)
         || newcomers.stream().allMatch(replica.group()::isReadyToJoin)) {
       return next;
     }
     newcomers.forEach(monitoredServers::use);
     if (need != MoveNeed.NONE
         || (board.replicas() > installed.size() && hasSearchedSince(task.invitedSinceNanos))) {
-      replica.setTooSmall(
-          newcomers.stream()
-              .filter(it -> monitoredServers.isAlive(it) && !replica.fitsOn(it, need))
-              .toList());
+      replica
+          .room()
+          .setTooSmall(
+              newcomers.stream()
+                  .filter(it -> monitoredServers.isAlive(it) && !replica.room().fitsOn(it, need))
+                  .toList());
     }
     task.waitingSinceNanos = Math.min(task.waitingSinceNanos, clock.nanos());
     if (clock.nanos() - task.waitingSinceNanos > WARN_AFTER_NANOS) {
@@ -346,14 +348,15 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
         task.quietUntilNanos = clock.nanos() + RETRY_NANOS;
       }
     } else if (replica.group().status() == Group.Status.MEMBER) {
-      replica.seal();
-      if (replica.isWoundUp()) {
+      replica.closing().seal();
+      if (replica.closing().windUp()) {
         directory.submit(
-            new DirectoryChange.Forget(board.group(), replica.owedCommits()), unused -> {});
+            new DirectoryChange.Forget(board.group(), replica.closing().owedCommits()),
+            unused -> {});
         task.quietUntilNanos = clock.nanos() + RETRY_NANOS;
       }
     } else if (replica.group().lacksMemoryAt(self)) {
-      replica.useMemoryReserve();
+      replica.room().useMemoryReserve();
     }
   }
 }

@@ -130,7 +130,7 @@ public final class LocalStatusReporter {
     return !isWorking(board)
         || board.isInDoubt()
         || isUnrecorded(board)
-        || !board.tooSmall().isEmpty()
+        || !board.room().tooSmall().isEmpty()
         || !board.group().holdersOfLeavers().isEmpty()
         || !board.group().unheard().isEmpty()
         || !HistoryCopier.gapsOf(board).isEmpty();
@@ -257,7 +257,7 @@ public final class LocalStatusReporter {
         group.holdersOfLeavers(),
         group.unheard(),
         HistoryCopier.gapsOf(board),
-        board.tooSmall(),
+        board.room().tooSmall(),
         unsure,
         (!isWorking(board) && group.hasOldDisk()) ? true : null);
   }
