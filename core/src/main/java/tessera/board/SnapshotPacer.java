@@ -12,6 +12,7 @@ import tessera.board.machine.BoardContent;
 import tessera.group.api.ScrubLimiter;
 import tessera.guard.GuardedState;
 import tessera.runtime.Clock;
+import tessera.runtime.TokenBucket;
 
 /**
  * Limits the share of the protocol thread's time that goes into serializing large states for
@@ -56,7 +57,7 @@ final class SnapshotPacer {
   private final Clock.Timer timer;
   private final Set<Board> waiting = new LinkedHashSet<>();
   private @Nullable Board atTurn;
-  private long paidUntilNanos = -BURST_NANOS;
+  private final TokenBucket time = new TokenBucket(SECONDS.toNanos(1), BURST_NANOS);
   private long lastCostNanos;
 
   /** Whether the cache's excess has no room, and only serves the readers of this turn. */
@@ -76,7 +77,7 @@ final class SnapshotPacer {
   boolean mayShowNow(Board board) {
     if (board.equals(atTurn)
         || isCheap(board.machine().content())
-        || (waiting.isEmpty() && paidUntilNanos <= clock.nanos() && hasRoomFor(board))) {
+        || (waiting.isEmpty() && time.debtNanos(clock.nanos()) <= 0 && hasRoomFor(board))) {
       return true;
     }
     waiting.add(board);
@@ -87,7 +88,7 @@ final class SnapshotPacer {
   /** Returns whether to refuse a read that needs this very state, and so cannot wait. */
   boolean isOverdrawnFor(BoardContent content) {
     return !isCheap(content)
-        && (paidUntilNanos > clock.nanos() + MAX_DEBT_NANOS || !hasRoomFor(content, cutRoom));
+        && (time.debtNanos(clock.nanos()) > MAX_DEBT_NANOS || !hasRoomFor(content, cutRoom));
   }
 
   private boolean hasRoomFor(Board board) {
@@ -136,7 +137,7 @@ final class SnapshotPacer {
   private byte[] serialize(BoardContent content) {
     if (!isCheap(content)) {
       lastCostNanos = costNanos(content);
-      paidUntilNanos = Math.max(paidUntilNanos, clock.nanos() - BURST_NANOS) + lastCostNanos;
+      time.take(lastCostNanos, clock.nanos());
     }
     boolean isNew = !cache.has(content);
     byte[] json = cache.jsonOf(content);
@@ -181,7 +182,7 @@ final class SnapshotPacer {
   /** The debt of reads that cannot wait delays a turn by at most one of them. */
   private void scheduleTurn() {
     if (!timer.isSet()) {
-      timer.setAfter(Math.min(lastCostNanos, paidUntilNanos - clock.nanos()));
+      timer.setAfter(Math.min(lastCostNanos, time.debtNanos(clock.nanos())));
     }
   }
 

@@ -24,6 +24,7 @@ import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
+import tessera.runtime.Backoff;
 import tessera.runtime.Clock;
 
 /**
@@ -110,6 +111,7 @@ public final class DirectoryUplink {
   private final Clock clock;
   private final Clock.Timer sender;
   private final Backoff backoff;
+  private final RandomGenerator random;
   private final Set<Pending> queue = new LinkedHashSet<>();
 
   /** How many requests of the batch in flight have no answer yet. */
@@ -135,7 +137,8 @@ public final class DirectoryUplink {
     this.deadlines = deadlines;
     this.clock = clock;
     this.sender = clock.timer(this::sendBatch);
-    this.backoff = new Backoff(INTERVAL_NANOS, MAX_PAUSE_NANOS, random);
+    this.backoff = new Backoff(INTERVAL_NANOS, MAX_PAUSE_NANOS);
+    this.random = random;
   }
 
   /**
@@ -296,7 +299,7 @@ public final class DirectoryUplink {
     if (hasBatchFailed) {
       failures++;
       failedNanos = clock.nanos();
-      nextBatchNanos = Math.max(nextBatchNanos, clock.nanos() + backoff.next());
+      nextBatchNanos = Math.max(nextBatchNanos, clock.nanos() + backoff.nextWithJitter(random));
     } else {
       backoff.reset();
     }

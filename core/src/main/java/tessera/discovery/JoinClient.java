@@ -15,6 +15,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.routing.Router;
+import tessera.runtime.Backoff;
 import tessera.runtime.Clock;
 
 /** Asks one seed at a time where this server may fill its empty mirror ({@link JoinAdmission}). */
@@ -36,6 +37,7 @@ final class JoinClient {
   private final Clock clock;
   private final Clock.Timer timer;
   private final Backoff backoff;
+  private final RandomGenerator random;
   private final BiConsumer<ServerId, Answer> admitted;
   private Runnable withdraw = () -> {};
   private int turn;
@@ -55,7 +57,8 @@ final class JoinClient {
     this.admitted = admitted;
     this.clock = clock;
     this.timer = clock.timer(this::askNext);
-    this.backoff = new Backoff(MIN_WAIT_NANOS, MAX_WAIT_NANOS, random);
+    this.backoff = new Backoff(MIN_WAIT_NANOS, MAX_WAIT_NANOS);
+    this.random = random;
     this.turn = random.nextInt(1 << 16);
   }
 
@@ -74,7 +77,7 @@ final class JoinClient {
       timer.setAfter(POLL_NANOS);
       return;
     }
-    timer.setAfter(wasAnswerPrompt ? FAILOVER_NANOS : backoff.next());
+    timer.setAfter(wasAnswerPrompt ? FAILOVER_NANOS : backoff.nextWithJitter(random));
     wasAnswerPrompt = false;
     long askedNanos = clock.nanos();
     ServerId seed = met.get(Math.floorMod(turn++, met.size()));

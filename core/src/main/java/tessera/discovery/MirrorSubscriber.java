@@ -32,6 +32,7 @@ import tessera.liveness.Liveness;
 import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.ServerRequestHandler;
+import tessera.runtime.Backoff;
 import tessera.runtime.Clock;
 
 /**
@@ -64,6 +65,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   private final AddressDistributor addresses;
   private final JoinClient joinClient;
   private final Backoff backoff;
+  private final RandomGenerator random;
   private final LastResortDelay lastResortDelay;
 
   /** The time until which each failed source is avoided. Only current sources have entries. */
@@ -111,7 +113,8 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
     this.tree = new KeeperTree(mirror);
     this.addresses = addresses;
     this.joinClient = new JoinClient(self, seeds, router, clock, random, this::onAdmitted);
-    this.backoff = new Backoff(RETRY_NANOS, MAX_RETRY_NANOS, random);
+    this.backoff = new Backoff(RETRY_NANOS, MAX_RETRY_NANOS);
+    this.random = random;
     this.lastResortDelay = new LastResortDelay(seeds, router, clock, random, this::onBypass);
     this.chooser = clock.timer(this::choose);
     this.resyncs =
@@ -509,7 +512,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
                 // The members' own mirrors cost nobody else anything, and all the others wait for
                 // them.
                 if (!route().roster().contains(self)) {
-                  pausedUntilNanos = clock.nanos() + backoff.next();
+                  pausedUntilNanos = clock.nanos() + backoff.nextWithJitter(random);
                 }
                 avoid(source);
               } else {

@@ -13,6 +13,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Siblings;
 import tessera.base.Member;
+import tessera.runtime.Backoff;
 
 /**
  * Finds out when the kept copies that this server may have lost with a disk have their holders
@@ -36,7 +37,7 @@ public final class CopyRefill {
   private final Siblings<KeptCopies> lanes;
   private final CopyCalls calls;
   private final Set<String> former = new TreeSet<>();
-  private long pauseNanos = FIRST_PAUSE_NANOS;
+  private final Backoff pause = new Backoff(FIRST_PAUSE_NANOS, MAX_PAUSE_NANOS);
   private long loggedNanos;
   private boolean isAsking;
   private boolean isDone;
@@ -103,8 +104,7 @@ public final class CopyRefill {
             end(askAgain);
           } else {
             explain(answer);
-            calls.deadlines().after(pauseNanos, () -> end(askAgain));
-            pauseNanos = Math.min(2 * pauseNanos, MAX_PAUSE_NANOS);
+            calls.deadlines().after(pause.next(), () -> end(askAgain));
           }
         });
   }

@@ -12,6 +12,7 @@ import tessera.api.Report;
 import tessera.base.Member;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.store.SetAsideCopies;
+import tessera.runtime.Backoff;
 import tessera.runtime.Clock;
 
 /**
@@ -46,7 +47,7 @@ public final class CopySpreader {
   private final Clock.Timer timer;
   private final ArrayDeque<String> unplanned = new ArrayDeque<>();
   private final ArrayDeque<Report.CopyPlan.Order> orders = new ArrayDeque<>();
-  private long pauseNanos = PAUSE_NANOS;
+  private final Backoff pause = new Backoff(PAUSE_NANOS, MAX_PAUSE_NANOS);
   private long transfers;
   private boolean isRunning;
   private boolean hasTransferFailed;
@@ -119,9 +120,9 @@ public final class CopySpreader {
       unplanned.addAll(names);
       copies.onChanged(); // Nothing else tells of history that has been found damaged.
 
-      pauseNanos = hasTransferFailed ? Math.min(2 * pauseNanos, MAX_PAUSE_NANOS) : PAUSE_NANOS;
+      pause.onAttempt(!hasTransferFailed);
       hasTransferFailed = false;
-      timer.setAfter(pauseNanos);
+      timer.setAfter(pause.nanos());
     }
   }
 

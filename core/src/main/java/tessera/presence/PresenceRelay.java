@@ -19,6 +19,7 @@ import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.link.Links;
 import tessera.runtime.Clock;
+import tessera.runtime.TokenBucket;
 
 /**
  * Handles presence on one server. It serves the participants among its own clients, and relays
@@ -48,7 +49,7 @@ public final class PresenceRelay {
   private final Clock clock;
   private final Counter passed;
   private final Counter dropped;
-  private final TokenBucket copies = new TokenBucket(MAX_COPIES_PER_SECOND);
+  private final TokenBucket copies = new TokenBucket(MAX_COPIES_PER_SECOND, MAX_COPIES_PER_SECOND);
   private final Map<String, PresenceSubscribers> byBoard = new HashMap<>();
   private final Map<ServerId, ConflatingQueue> queues = new HashMap<>();
 
@@ -171,7 +172,8 @@ public final class PresenceRelay {
 
   private boolean takeTokens(PresenceSubscribers subscribers, int count) {
     boolean isAllowed =
-        subscribers.copies.take(count, clock.nanos()) && copies.take(count, clock.nanos());
+        subscribers.copies.tryOverdraw(count, clock.nanos())
+            && copies.tryOverdraw(count, clock.nanos());
     (isAllowed ? passed : dropped).add(count);
     return isAllowed;
   }
@@ -184,7 +186,9 @@ public final class PresenceRelay {
 
   private final class Participant implements Presence.Participant {
     private final PresenceSubscribers subscribers;
-    private final TokenBucket updates = new TokenBucket(MAX_UPDATES_PER_PARTICIPANT_PER_SECOND);
+    private final TokenBucket updates =
+        new TokenBucket(
+            MAX_UPDATES_PER_PARTICIPANT_PER_SECOND, MAX_UPDATES_PER_PARTICIPANT_PER_SECOND);
 
     /** The departures to publish for this participant's clients, the longest silent first. */
     private final Set<Presence> departures = new LinkedHashSet<>(2);
@@ -197,7 +201,7 @@ public final class PresenceRelay {
     public void announce(Presence presence) {
       if (presence.dataJson() == null) {
         withdraw(presence);
-      } else if (updates.take(1, clock.nanos())) {
+      } else if (updates.tryOverdraw(1, clock.nanos())) {
         remember(presence.left());
         publish(subscribers, presence, this);
       } else {

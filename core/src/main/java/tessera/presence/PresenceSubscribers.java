@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import tessera.api.Presence;
 import tessera.base.ServerId;
+import tessera.runtime.TokenBucket;
 
 /**
  * The local participants and remote servers that want one board's presence from this server. It
@@ -18,7 +19,7 @@ final class PresenceSubscribers {
   static final int MAX_COPIES_PER_SECOND = 10_000;
 
   final String board;
-  final TokenBucket copies = new TokenBucket(MAX_COPIES_PER_SECOND);
+  final TokenBucket copies = new TokenBucket(MAX_COPIES_PER_SECOND, MAX_COPIES_PER_SECOND);
 
   /** The local participants. The gateway's connection limit bounds their number. */
   final Map<Presence.Participant, Consumer<Presence>> participants = new LinkedHashMap<>();

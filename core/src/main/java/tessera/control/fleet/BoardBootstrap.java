@@ -34,6 +34,7 @@ import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.replica.ReplicaManager;
 import tessera.routing.MonitoredServers;
+import tessera.runtime.Backoff;
 import tessera.runtime.Clock;
 
 /**
@@ -76,7 +77,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
     /** Whether a directory change is in flight, or has already ended this founding. */
     boolean changing;
 
-    long retryNanos = SWEEP_NANOS;
+    final Backoff retries = new Backoff(SWEEP_NANOS, MAX_RETRY_NANOS);
     long quietUntilNanos;
     long nextRedirectNanos;
 
@@ -315,8 +316,7 @@ public final class BoardBootstrap implements DirectoryMirror.Listener {
               answer instanceof Answer.Confirmed
                   || (answer instanceof Answer.Rejected rejected
                       && rejected.reason().equals(ChangeRejection.STALE.name()));
-          founding.quietUntilNanos = clock.nanos() + founding.retryNanos;
-          founding.retryNanos = Math.min(2 * founding.retryNanos, MAX_RETRY_NANOS);
+          founding.quietUntilNanos = clock.nanos() + founding.retries.next();
           if (answer instanceof Answer.Confirmed && change instanceof DirectoryChange.Refound) {
             givenUp.increment();
           }

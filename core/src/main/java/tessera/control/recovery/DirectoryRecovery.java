@@ -33,6 +33,7 @@ import tessera.discovery.NamedStrangers;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
+import tessera.runtime.Backoff;
 import tessera.runtime.Clock;
 
 /**
@@ -83,7 +84,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
 
   private long nextRollCallNanos;
   private long endNanos;
-  private long pauseNanos = FIRST_PAUSE_NANOS;
+  private final Backoff pause = new Backoff(FIRST_PAUSE_NANOS, MAX_PAUSE_NANOS);
   private boolean isCalling;
 
   public DirectoryRecovery(
@@ -152,7 +153,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     if (mirror.directory().isOfEarlierEra(group)
         && (listed == null || isSealUnknown(replica, listed))) {
       changed.add(group);
-      timer.setWithin(pauseNanos);
+      timer.setWithin(pause.nanos());
     }
   }
 
@@ -337,12 +338,12 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
           if (isJudged) {
             onJudged.run();
           }
-          pauseNanos = isJudged ? FIRST_PAUSE_NANOS : Math.min(MAX_PAUSE_NANOS, 2 * pauseNanos);
+          pause.onAttempt(isJudged);
           directory.afterMirroring(
               outcome,
               () -> {
                 isCalling = false;
-                timer.setAfter(pauseNanos);
+                timer.setAfter(pause.nanos());
               });
         });
   }

@@ -3,6 +3,8 @@ package tessera.link;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import tessera.runtime.Backoff;
+
 /**
  * Finds out whether a path carries jumbo datagrams, as in RFC 8899. The kernel and the cipher cost
  * nearly as much for a small datagram as for a large one, so a busy link gains by them.
@@ -24,7 +26,7 @@ final class JumboPath {
   private long openedNanos;
   private long probe = NO_PROBE;
   private long nextProbeNanos;
-  private long pauseNanos = MIN_PAUSE_NANOS;
+  private final Backoff pause = new Backoff(MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
 
   boolean isOpen() {
     return isOpen;
@@ -54,13 +56,14 @@ final class JumboPath {
   void onLost(long nowNanos) {
     if (isOpen) {
       isOpen = false;
-      pauseNanos = nowNanos - openedNanos >= STEADY_NANOS ? MIN_PAUSE_NANOS : pauseNanos;
+      if (nowNanos - openedNanos >= STEADY_NANOS) {
+        pause.reset();
+      }
       pauseFrom(nowNanos);
     }
   }
 
   private void pauseFrom(long nowNanos) {
-    nextProbeNanos = nowNanos + pauseNanos;
-    pauseNanos = Math.min(2 * pauseNanos, MAX_PAUSE_NANOS);
+    nextProbeNanos = nowNanos + pause.next();
   }
 }

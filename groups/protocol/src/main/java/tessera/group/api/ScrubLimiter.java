@@ -1,6 +1,6 @@
 package tessera.group.api;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import tessera.runtime.TokenBucket;
 
 /**
  * Rate-limits scrubbing: recomputing the state hash of a checkpoint or of a state that is shown,
@@ -13,16 +13,14 @@ public final class ScrubLimiter {
   /** A larger state is never checked, because that would delay every other group. */
   private static final long BURST_BYTES = 256 << 10;
 
-  private final long bytesPerSecond;
-  private long paidUntilNanos;
+  private final TokenBucket bucket;
 
   public ScrubLimiter() {
     this(BYTES_PER_SECOND);
   }
 
   private ScrubLimiter(long bytesPerSecond) {
-    this.bytesPerSecond = bytesPerSecond;
-    this.paidUntilNanos = -nanosFor(BURST_BYTES);
+    this.bucket = new TokenBucket(bytesPerSecond, BURST_BYTES);
   }
 
   /** Returns a limiter for checkpoints that are not yet due, whose main cost is their scrubbing. */
@@ -31,15 +29,6 @@ public final class ScrubLimiter {
   }
 
   public boolean affords(long bytes, long nowNanos) {
-    long until = Math.max(paidUntilNanos, nowNanos - nanosFor(BURST_BYTES)) + nanosFor(bytes);
-    if (until > nowNanos) {
-      return false;
-    }
-    paidUntilNanos = until;
-    return true;
-  }
-
-  private long nanosFor(long bytes) {
-    return SECONDS.toNanos(bytes) / bytesPerSecond;
+    return bucket.tryTake(bytes, nowNanos);
   }
 }
