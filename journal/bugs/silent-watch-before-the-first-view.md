@@ -25,4 +25,4 @@ None.
 ## The attempt to break it
 
 A tester tried 21 early, late, resumed and local watches on real servers. Each got `stalled`, and later a snapshot and `live`.
-The random simulation found, in two seeds of 10,000, that a `local` watch of a replica that had yet to receive its board was now told `stalled` under an empty name. Such a watcher is told nothing, as before (`SwarmTest.noWatcherIsToldOfAStallUnderAnEmptyName`).
+The random simulation found, in two seeds of 10,000, that a `local` watch of a replica that had yet to receive its board was now told `stalled` under an empty name. Such a watcher is told nothing, as before (`WatchTest.noWatcherIsToldOfAStallUnderAnEmptyName`).

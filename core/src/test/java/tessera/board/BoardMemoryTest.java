@@ -229,18 +229,30 @@ class BoardMemoryTest {
 
   /** A client that counts downwards, and then the end of many whose times go backwards. */
   @Test
-  void aLogInTheWorstOrderIsReplayedInLittleTime() {
-    long before = cpuSeconds();
-    long now = replica.clock.wallMillis();
+  void aLogInTheWorstOrderIsReplayedAboutAsFastAsOneInTheBest() {
+    long bestNanos = costOfReplay(neighbour("0"), false);
+
+    assertThat(costOfReplay(replica, true)).isLessThan(10 * bestNanos);
+  }
+
+  /** Returns processor time, which only a comparison makes independent of the machine. */
+  private static long costOfReplay(ScriptedReplica target, boolean isBackwards) {
+    var threads = ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadCpuTime();
+    long now = target.clock.wallMillis();
     int count = 400_000;
     for (int i = 0; i < count; i++) {
-      replay(new EditId("s", "c" + i, 1), i < count / 2 ? now : now - 240_000, 0);
-      replay(new EditId("s", "down", count - i), now, 0);
+      replay(
+          target,
+          new EditId("s", "c" + i, 1),
+          isBackwards && i >= count / 2 ? now - 240_000 : now,
+          0);
+      replay(target, new EditId("s", "down", isBackwards ? count - i : i + 1), now, 0);
     }
-    replay(new EditId("s", "last", 1), now + 60_000, 2L * count + 1);
+    replay(target, new EditId("s", "last", 1), now + 60_000, 2L * count + 1);
 
-    assertThat(replica.board.rememberedEntries()).isEqualTo(2);
-    assertThat(cpuSeconds() - before).isLessThan(20);
+    assertThat(target.board.rememberedEntries()).isEqualTo(2);
+    return threads.getCurrentThreadCpuTime() - before;
   }
 
   @Test
@@ -495,14 +507,9 @@ class BoardMemoryTest {
         Application.NO_TICKET);
   }
 
-  private void replay(EditId id, long atMillis, long agedTick) {
+  private static void replay(ScriptedReplica target, EditId id, long atMillis, long agedTick) {
     var timestamps = new Timestamps(0, agedTick, agedTick, 0);
     byte[] ops = {'0'};
-    replica.board.machine().deliver(new BoardMessage.Edit(id, atMillis, 0, timestamps, ops), 1);
-  }
-
-  private static long cpuSeconds() {
-    return Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime())
-        .toSeconds();
+    target.board.machine().deliver(new BoardMessage.Edit(id, atMillis, 0, timestamps, ops), 1);
   }
 }

@@ -36,6 +36,17 @@ class WatchTest {
   }
 
   @Test
+  void noWatcherIsToldOfAStallUnderAnEmptyName() {
+    var empty = new ScriptedReplica();
+    var seen = empty.watch(OptionalLong.empty());
+
+    empty.become(Status.STALLED);
+    empty.settle();
+
+    assertThat(seen).isEmpty();
+  }
+
+  @Test
   void aWatcherFromBeyondTheBoardGetsASnapshotOnceTheBoardHasComeSoFar() {
     var seen = replica.watch(OptionalLong.of(2));
     replica.settle();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jwt.SignedJWT;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -16,9 +15,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -157,29 +155,27 @@ final class UnauthorizedAccessTest {
         .containsExactly("ines", "root");
   }
 
+  /** {@code RenewalTest} shows in scripted time that the Java client renews before the expiry. */
   @Test
   void aForwardedWatchEndsWithItsTokenUnlessTheClientRenewsThat() throws Exception {
     ProcessCluster.Server s4 = cluster.server("s4");
     String brief = token(8);
     String lasting = token(3600);
-    long halfwayMillis = System.currentTimeMillis() + 4_000;
-    long expiryMillis =
-        SignedJWT.parse(brief).getJWTClaimsSet().getExpirationTime().toInstant().toEpochMilli();
-    var renewedInTime = new AtomicBoolean();
-    Supplier<String> source =
-        () -> {
-          long nowMillis = System.currentTimeMillis();
-          renewedInTime.compareAndSet(
-              false, nowMillis >= halfwayMillis && nowMillis < expiryMillis);
-          return nowMillis < halfwayMillis ? brief : lasting;
-        };
+    var current = new AtomicReference<>(brief);
     List<Event> events = new CopyOnWriteArrayList<>();
     try (var client =
-            TesseraClient.builder(List.of(URI.create("http://" + s4.advertised)), source).build();
-        var expiring = Socket.to(new Http(s4.port, brief))) {
+            TesseraClient.builder(List.of(URI.create("http://" + s4.advertised)), current::get)
+                .build();
+        var expiring = Socket.to(new Http(s4.port, brief));
+        var renewed = Socket.to(new Http(s4.port, brief))) {
       client.openSession().watch("mine", events::add);
-      expiring.send("{'type':'watch','ref':1,'board':'mine'}");
-      expiring.next("snapshot");
+      for (Socket each : List.of(expiring, renewed)) {
+        each.send("{'type':'watch','ref':1,'board':'mine'}");
+        each.next("snapshot");
+      }
+      renewed.send("{'type':'hello','ref':2,'token':'" + lasting + "'}");
+      Await.until("the client watches", () -> !events.isEmpty());
+      current.set(lasting);
 
       assertThat(expiring.awaitClose()).contains("expired");
       long seq =
@@ -191,7 +187,7 @@ final class UnauthorizedAccessTest {
               events.stream()
                   .anyMatch(it -> it instanceof Event.Applied last && last.seq() == seq));
       assertThat(events).noneMatch(Event.Ended.class::isInstance);
-      assertThat(renewedInTime).isTrue();
+      assertThat(renewed.next("edit").path("seq").asLong()).isEqualTo(seq);
     }
   }
 

@@ -15,6 +15,7 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Request;
+import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.SimulatedBoard;
 
@@ -46,6 +47,28 @@ class NumbersAfterARecoveryTest extends FleetScenario {
     order(new Command.AcceptLoss(List.of(E, F), Command.ALL_BOARDS, true), A);
 
     assertThat(List.of(north.seq(), older.seq())).containsOnly(first + ERA);
+  }
+
+  @Test
+  void aBoardThatStartsAboveZeroKeepsItsHistoryThroughANewDiskAndARestart() {
+    begin(1, 6);
+    recoverTheDirectory();
+    SimulatedBoard north = fleet.createBoard("north", D, E, F);
+    long first = north.seq();
+    confirm(north, D);
+    confirm(north, E);
+
+    fleet.wipe(F);
+    fleet.restart(F);
+    await(() -> fleet.server(F).service().isReady());
+    fleet.crash(D, E, F);
+    fleet.restart(D, E, F);
+    confirm(north, F);
+
+    for (ServerId via : List.of(D, E, F)) {
+      var page = (Answer.Edits) ask(new Request.History("north", 0, 10), via);
+      assertThat(page.events()).extracting(Event.Edit::seq).startsWith(first + 1, first + 2);
+    }
   }
 
   private void recoverTheDirectory() {

@@ -1,6 +1,5 @@
 package tessera.group;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.D;
 
@@ -15,13 +14,15 @@ import tessera.api.Service;
 class ManyWatchersTest extends GroupScenario {
   private static final int WATCHERS = 200_000;
 
-  /** It takes milliseconds of processor time, and many seconds with a scan for each watcher. */
+  /** A scan for each watcher would make that hundreds of times as costly as opening them. */
   @Test
   void cancellingAWatchDoesNotScanTheOthers() {
     begin(THREE);
     confirmVia(D);
     Service service = fleet.server(D).service();
     var latestFirst = new ArrayDeque<Service.Watch>();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long beforeOpening = threads.getCurrentThreadCpuTime();
     while (latestFirst.size() < WATCHERS) {
       latestFirst.push(
           service.watch(
@@ -30,11 +31,10 @@ class ManyWatchersTest extends GroupScenario {
     fleet.runFor(MOMENT);
     confirmVia(D);
     assertThat(fleet.server(D).metric("watchers_open")).isGreaterThanOrEqualTo(WATCHERS);
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadCpuTime();
 
     latestFirst.forEach(Service.Watch::cancel);
 
-    assertThat(threads.getCurrentThreadCpuTime() - before).isLessThan(SECONDS.toNanos(1));
+    assertThat(threads.getCurrentThreadCpuTime() - before).isLessThan(3 * (before - beforeOpening));
   }
 }

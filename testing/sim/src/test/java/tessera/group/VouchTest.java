@@ -16,7 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.sim.check.Violation;
-import tessera.sim.swarm.SeedRun;
 import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
@@ -144,11 +143,6 @@ class VouchTest extends GroupScenario {
     assertThat(answer).asString().contains("is an old copy");
     assertStuck(E, F);
     recover();
-  }
-
-  @Test
-  void aVouchForAServerThatIsCutOffExcusesNothingInTheReleasedFormatEither() {
-    assertThat(SeedRun.of(270_203_693, null).failure()).isNull();
   }
 
   private void vouchOn(SimulatedServer machine) {

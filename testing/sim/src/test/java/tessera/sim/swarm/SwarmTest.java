@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tessera.sim.world.RarePath;
 
 final class SwarmTest {
@@ -25,28 +23,6 @@ final class SwarmTest {
     if (SEEDS >= ENOUGH_FOR_EVERY_PATH) {
       assertThat(RarePath.values()).filteredOn(path -> runner.seedsReaching(path) == 0).isEmpty();
     }
-  }
-
-  /** In this seed a replica stalls before it has received its board. */
-  @Test
-  void noWatcherIsToldOfAStallUnderAnEmptyName() throws InterruptedException, ExecutionException {
-    var runner = new SeedRunner(1, failed -> {});
-
-    runner.run(47_000_861, 47_000_861, 1);
-
-    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
-  }
-
-  /** In these seeds a board was made after a recovery of the directory. */
-  @ParameterizedTest
-  @ValueSource(longs = {270_301_818, 280_101_486})
-  void aBoardThatStartsAboveZeroKeepsItsHistory(long seed)
-      throws InterruptedException, ExecutionException {
-    var runner = new SeedRunner(1, failed -> {});
-
-    runner.run(seed, seed, 1);
-
-    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
   }
 
   @Test
