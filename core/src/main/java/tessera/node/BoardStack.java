@@ -14,7 +14,7 @@ import tessera.routing.MonitoredServers;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
-/** The lowest layer of a {@link Node}: its replicas of boards, and what all requests wait with. */
+/** The lowest layer of a {@link Lane}: its replicas of boards, and what all requests wait with. */
 final class BoardStack {
   final List<App> apps;
   final BoardTable boards;

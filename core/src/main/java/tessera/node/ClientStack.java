@@ -47,7 +47,7 @@ final class ClientStack {
       Surveys surveys,
       RequestStack requests,
       KeptCopyStack copies,
-      Siblings<Node> nodes,
+      Siblings<Lane> nodes,
       Siblings<ClientStack> siblings) {
     ServerId name = config.name();
     Clock clock = stack.clock();

@@ -41,7 +41,7 @@ import tessera.routing.Zones;
 import tessera.runtime.Clock;
 
 /**
- * How a {@link Node} finds its cluster and reaches other servers: the seeds, the router, its mirror
+ * How a {@link Lane} finds its cluster and reaches other servers: the seeds, the router, its mirror
  * of the directory, and its registration there.
  */
 final class DirectoryStack {

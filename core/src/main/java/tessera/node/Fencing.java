@@ -26,7 +26,7 @@ import tessera.link.DatagramLinks;
 import tessera.log.SegmentedLog;
 import tessera.runtime.Clock;
 
-/** Notices when a {@link Node} meets a rival cluster, and fences the side that must stop. */
+/** Notices when a {@link Lane} meets a rival cluster, and fences the side that must stop. */
 final class Fencing {
   final DeletedGroups deletedGroups;
   final Adoption adoption;

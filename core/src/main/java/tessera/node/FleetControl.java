@@ -19,7 +19,7 @@ import tessera.group.GroupNode;
 import tessera.group.replica.ReplicaManager;
 import tessera.runtime.Clock;
 
-/** Makes a {@link Node}'s replicas match the directory, and reports their load. */
+/** Makes a {@link Lane}'s replicas match the directory, and reports their load. */
 final class FleetControl {
   final DownReporter downReporter;
   final BoardBootstrap boardBootstrap;

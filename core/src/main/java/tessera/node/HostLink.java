@@ -8,7 +8,7 @@ import tessera.api.Siblings;
 import tessera.runtime.Clock;
 
 /** A lane's way to its server's {@link Host}. The first lane calls it at once. */
-record HostLink(Siblings<Node> lanes, Clock clock) {
+record HostLink(Siblings<Lane> lanes, Clock clock) {
   /** See {@link Host#submit}. */
   void submit(Request request, long deadlineNanos, Consumer<Answer> answer) {
     long timeoutNanos = deadlineNanos - clock.nanos(); // Each lane has its own clock.

@@ -26,7 +26,7 @@ import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
 /**
- * Serves the copies that a {@link Node} has kept from before a loss, and keeps them on several
+ * Serves the copies that a {@link Lane} has kept from before a loss, and keeps them on several
  * disks.
  */
 final class KeptCopyStack {

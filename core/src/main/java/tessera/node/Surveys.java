@@ -13,7 +13,7 @@ import tessera.directory.LocalAssignments;
 import tessera.group.GroupNode;
 import tessera.liveness.FailureDetector;
 
-/** What a {@link Node} reports of itself, and how it asks the other servers for the same. */
+/** What a {@link Lane} reports of itself, and how it asks the other servers for the same. */
 final class Surveys {
   final LatencyHistogram latencies;
   final LocalStatusReporter statusReporter;

@@ -11,7 +11,7 @@ import tessera.group.GroupNode;
 import tessera.io.FileGuard;
 import tessera.io.FileSync;
 import tessera.liveness.Liveness.Verdict;
-import tessera.node.Node;
+import tessera.node.Lane;
 
 /** Opens the audit log in a server's data folder. */
 public final class AuditDisk {
@@ -24,7 +24,7 @@ public final class AuditDisk {
   }
 
   /** Must be called on the protocol thread. */
-  public AuditLog open(Node node, Executor protocolThread) {
+  public AuditLog open(Lane node, Executor protocolThread) {
     GroupNode stack = node.stack();
     ServerId name = node.self().server();
     Executor fileThread =

@@ -18,7 +18,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Predicate;
 import tessera.base.Address;
 import tessera.discovery.SeedAddresses;
-import tessera.node.Node;
+import tessera.node.Lane;
 
 /**
  * Keeps looking up all addresses of each seed's name. A name may gain its addresses one by one, so
@@ -49,7 +49,7 @@ final class SeedResolver {
   }
 
   /** Each seed has a thread, since a lookup can hang for as long as DNS takes to give up. */
-  void follow(List<Address> seeds, Node node, Executor protocol) {
+  void follow(List<Address> seeds, Lane node, Executor protocol) {
     for (Address seed : seeds) {
       var thread =
           Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("seeds", true));
@@ -57,7 +57,7 @@ final class SeedResolver {
     }
   }
 
-  private void lookUp(Address seed, Node node, Executor protocol, ScheduledExecutorService thread) {
+  private void lookUp(Address seed, Lane node, Executor protocol, ScheduledExecutorService thread) {
     List<InetAddress> found = addressesOf(seed);
     SeedAddresses addresses = interpret(seed, found, addressesOf(advertised));
     protocol.execute(

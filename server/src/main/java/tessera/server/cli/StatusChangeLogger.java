@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.MetricValues;
-import tessera.node.Node;
+import tessera.node.Lane;
 
 /**
  * Periodically logs one line that counts the changes to a server's boards, and logs nothing if
@@ -49,7 +49,7 @@ final class StatusChangeLogger {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It runs until the process ends.
-  void publishOn(Node node, Executor protocol) {
+  void publishOn(Lane node, Executor protocol) {
     // Reading them now makes a renamed metric fail the first test rather than a running server.
     metricsRead().forEach(node.metrics()::value);
     Logger log = LoggerFactory.getLogger("Boards");

@@ -21,8 +21,8 @@ import tessera.base.Metrics;
 import tessera.io.GroupServer;
 import tessera.io.SharedPort;
 import tessera.log.LogSettings;
+import tessera.node.Lane;
 import tessera.node.Lanes;
-import tessera.node.Node;
 import tessera.server.audit.AuditLog;
 
 /** Runs a server's lanes, each on a {@link ProtocolThread}, and connects them to each other. */
@@ -36,7 +36,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
   private final List<Executor> threads = new ArrayList<>();
   private final int processors = Runtime.getRuntime().availableProcessors();
   private final BoardLanes boards;
-  private volatile List<Node> nodes = List.of();
+  private volatile List<Lane> nodes = List.of();
   private @Nullable AuditLog auditLog;
 
   private static final class LaneThread extends Thread {
@@ -122,7 +122,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
   }
 
   /** Runs the event loops for ever. Any exception that a node throws propagates to the caller. */
-  public void run(List<Node> nodes, AuditLog auditLog) {
+  public void run(List<Lane> nodes, AuditLog auditLog) {
     this.auditLog = auditLog;
     nodes.forEach(node -> boards.follow(node.self().server().lane(), node.boards()));
     nodes.forEach(
@@ -143,7 +143,7 @@ public final class LaneThreads implements ServiceThread, Lanes {
   }
 
   @Override
-  public void post(int lane, Consumer<Node> task) {
+  public void post(int lane, Consumer<Lane> task) {
     lanes.get(lane).execute(() -> task.accept(nodes.get(lane)));
   }
 

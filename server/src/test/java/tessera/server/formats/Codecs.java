@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import tessera.base.Encoder;
 import tessera.base.Formats;
 import tessera.board.machine.BoardMessage;
-import tessera.node.Node;
+import tessera.node.Lane;
 
 /** Finds the core's formats by itself, so that a new one cannot be forgotten. */
 final class Codecs {
@@ -32,7 +32,7 @@ final class Codecs {
   Codecs() {
     JavaClasses core =
         new ClassFileImporter()
-            .importUrls(List.of(locationOf(Encoder.class), locationOf(Node.class)));
+            .importUrls(List.of(locationOf(Encoder.class), locationOf(Lane.class)));
     classes = core.stream().sorted(Comparator.comparing(JavaClass::getName)).toList();
   }
 

@@ -19,7 +19,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
-import tessera.node.Node;
+import tessera.node.Lane;
 import tessera.sim.fleet.FleetLayout;
 
 /** Tests the recovery commands on servers with three lanes. The board "north" is on no lane 0. */
@@ -251,7 +251,7 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     return new Command.AcceptLoss(List.of(lost), "north", true);
   }
 
-  private List<Node> lanesOf(ServerId server) {
+  private List<Lane> lanesOf(ServerId server) {
     return IntStream.range(0, LANES).mapToObj(fleet.server(server)::node).toList();
   }
 

@@ -186,7 +186,7 @@ final class Machines {
   }
 
   final class Machine implements Network {
-    final Node node;
+    final Lane node;
     final List<String> lastWords = new ArrayList<>();
     private final int number;
     private final ServerId name;
@@ -216,7 +216,7 @@ final class Machines {
       var stack =
           new GroupNode(
               config.forGroupNode(), this, disk, world.newRandom(), wallMillis(), lastWords::add);
-      this.node = new Node(config, stack, disk.openArchive(stack, Runnable::run));
+      this.node = new Lane(config, stack, disk.openArchive(stack, Runnable::run));
       world.after(0, this::turn);
     }
 

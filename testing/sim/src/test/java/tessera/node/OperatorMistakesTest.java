@@ -178,7 +178,7 @@ class OperatorMistakesTest {
   private final class Server {
     final Address address;
     final SimulatedDisk disk;
-    final Node node;
+    final Lane node;
     final List<String> lastWords = new ArrayList<>();
     final long startNanos = world.nanos();
     long latencyNanos = TURN_NANOS;
@@ -199,7 +199,7 @@ class OperatorMistakesTest {
       var stack =
           new GroupNode(
               config.forGroupNode(), this::send, disk, world.newRandom(), 0, lastWords::add);
-      this.node = new Node(config, stack, disk.openArchive(stack, Runnable::run));
+      this.node = new Lane(config, stack, disk.openArchive(stack, Runnable::run));
       running.put(address, this);
       world.after(0, this::turn);
     }

@@ -12,7 +12,7 @@ import tessera.admission.BatchingPolicy;
 import tessera.admission.StolenTimeMonitor;
 import tessera.api.Service;
 import tessera.base.Address;
-import tessera.node.Node;
+import tessera.node.Lane;
 
 /**
  * Models the server's {@code ProtocolThread}, with the same limits, on a machine where work takes
@@ -51,7 +51,7 @@ final class CostedEventLoop {
     final long priceNanos;
     long paid;
 
-    Meter(Node node, String name, long priceNanos) {
+    Meter(Lane node, String name, long priceNanos) {
       this.value =
           node.metrics().all().stream()
               .filter(metric -> metric.name().equals(name))
@@ -103,7 +103,7 @@ final class CostedEventLoop {
     this.stolenTime = new StolenTimeMonitor(machine::stolenNanos);
     this.warmNanos = isCold ? nanos + COLD_NANOS : 0;
     this.core = new SharedCore(costs.wake());
-    Node node = machine.node();
+    Lane node = machine.node();
     this.meters =
         List.of(
             new Meter(node, "log_syncs_total", costs.sync()),

@@ -13,7 +13,7 @@ import java.util.Set;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 import tessera.directory.Directory;
-import tessera.node.Node;
+import tessera.node.Lane;
 
 /**
  * Measures the heap that one node retains by walking its object graph. Sizes assume 12-byte headers
@@ -39,7 +39,7 @@ final class HeapFootprint {
   private final List<Directory> directories = new ArrayList<>();
   private final long ownBytes;
 
-  HeapFootprint(Node node) {
+  HeapFootprint(Lane node) {
     ownBytes = walk(node);
   }
 

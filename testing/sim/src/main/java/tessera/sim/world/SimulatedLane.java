@@ -29,7 +29,7 @@ import tessera.group.api.GroupId;
 import tessera.group.api.GroupSettings;
 import tessera.group.api.Roster;
 import tessera.log.UnreadableLogException;
-import tessera.node.Node;
+import tessera.node.Lane;
 import tessera.node.NodeConfig;
 import tessera.runtime.Clock;
 import tessera.runtime.Network;
@@ -37,7 +37,7 @@ import tessera.sim.check.ReplicaId;
 import tessera.sim.check.Violation;
 
 /**
- * One lane of a process, from its start to its crash: a production {@link Node}, driven one
+ * One lane of a process, from its start to its crash: a production {@link Lane}, driven one
  * event-loop turn at a time, as the real runtime drives it. A turn takes simulated time, so inputs
  * that arrive during it are batched into the next.
  */
@@ -65,7 +65,7 @@ final class SimulatedLane {
   /** Reports of erased replicas, which are held back until the disk has caught up. */
   private final List<Runnable> erasures = new ArrayList<>();
 
-  private final Node node;
+  private final Lane node;
   private final StallDetector stalls;
   private final BatchingPolicy batching;
   private SimulatedServer server;
@@ -104,7 +104,7 @@ final class SimulatedLane {
     server.onStarting(stack.clock());
     stack.format().addListener(() -> world.builds().onRaised(id, stack.format().number()));
     this.node =
-        new Node(config, stack, storage.openArchive(stack, this::post), heap, this::observe);
+        new Lane(config, stack, storage.openArchive(stack, this::post), heap, this::observe);
     // With small settings, every second server has a slow processor, and so batches its datagrams.
     boolean isSlow =
         config.groups().equals(GroupSettings.small()) && config.name().name().charAt(0) % 2 == 0;
@@ -140,7 +140,7 @@ final class SimulatedLane {
     return stalls.newStamper().stamp(world.nanos() - startNanos, server.wallMillis());
   }
 
-  Node node() {
+  Lane node() {
     return node;
   }
 

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import tessera.api.ServerHeap;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
+import tessera.node.Lane;
 import tessera.node.Lanes;
-import tessera.node.Node;
 import tessera.node.NodeConfig;
 
 /** One server process. Its lanes take their own turns, but start, pause and end together. */
@@ -46,7 +46,7 @@ final class SimulatedProcess implements Lanes {
   }
 
   @Override
-  public void post(int lane, Consumer<Node> task) {
+  public void post(int lane, Consumer<Lane> task) {
     SimulatedLane to = lanes.get(lane);
     world.after(HANDOVER_NANOS, () -> to.post(() -> task.accept(to.node())));
   }

@@ -29,7 +29,7 @@ import tessera.group.ServerIdentity;
 import tessera.group.api.GroupId;
 import tessera.group.replica.ReplicaManager;
 import tessera.link.NameRegistry;
-import tessera.node.Node;
+import tessera.node.Lane;
 import tessera.node.NodeConfig;
 import tessera.node.NodeService;
 import tessera.runtime.Clock;
@@ -595,12 +595,12 @@ public final class SimulatedServer {
     return process == null ? List.of() : process.lanes();
   }
 
-  private Node node() {
+  private Lane node() {
     return node(0);
   }
 
   /** For looking inside one lane of a server that is up. */
-  public Node node(int lane) {
+  public Lane node(int lane) {
     return requireNonNull(process, "the server is down").lanes().get(lane).node();
   }
 

@@ -52,11 +52,12 @@ import tessera.migration.FormerRecoveries;
 import tessera.routing.ServerRequestHandler;
 
 /**
- * One Tessera server process: boards, routing and the directory, built on a {@link GroupNode}. The
- * real event loop and the simulator drive that node in the same way, and call the {@link #service}
- * within its turns.
+ * One thread's share of a server: its boards, and the routing and admission of their requests,
+ * built on a {@link GroupNode}. The first lane also carries the server's {@link Host}. The real
+ * event loop and the simulator drive a lane in the same way, and call the {@link #service} within
+ * its turns.
  */
-public final class Node {
+public final class Lane {
   /** The gauges that add up to all the memory held for resending. */
   private static final List<String> UNSTABLE =
       List.of(
@@ -66,7 +67,7 @@ public final class Node {
           "routing_outsize_bytes");
 
   private final GroupNode stack;
-  private final Siblings<Node> siblings;
+  private final Siblings<Lane> siblings;
   private final BoardStack boardStack;
   private final DirectoryStack directoryStack;
   private final Fencing fencing;
@@ -84,14 +85,14 @@ public final class Node {
   private @Nullable Lanes lanes;
 
   /** Recovers this server's boards from the stack's log. */
-  public Node(NodeConfig config, GroupNode stack, Archive archive) {
+  public Lane(NodeConfig config, GroupNode stack, Archive archive) {
     this(config, stack, archive, new ServerHeap(config.heapBytes()), UnaryOperator.identity());
   }
 
   /**
    * Recovers the boards with a decorator around the applications, which can observe every delivery.
    */
-  public Node(
+  public Lane(
       NodeConfig config,
       GroupNode stack,
       Archive archive,
@@ -183,7 +184,7 @@ public final class Node {
             siblings.map(lane -> lane.clients));
     this.gracefulShutdown =
         new GracefulShutdown(
-            siblings.map(Node::gracefulShutdown),
+            siblings.map(Lane::gracefulShutdown),
             stack.liveness(),
             stack.groups(),
             directoryStack.router::hasMultiBoardEditsUnderWay,
@@ -241,8 +242,8 @@ public final class Node {
   }
 
   /**
-   * Connects this node to the other lanes of its server, before its first turn. A node that is
-   * never connected is its server's only lane.
+   * Connects this lane to the other lanes of its server, before its first turn. One that is never
+   * connected is its server's only lane.
    */
   public void useLanes(Lanes lanes) {
     this.lanes = lanes;
@@ -337,7 +338,7 @@ public final class Node {
     }
 
     @Override
-    public void post(int lane, Consumer<Node> task) {
+    public void post(int lane, Consumer<Lane> task) {
       requireNonNull(lanes).post(lane, task);
     }
   }
