@@ -31,6 +31,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
+import tessera.sim.WithoutFrontLogs;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedFleet;
@@ -196,6 +197,7 @@ final class RestoredHistoryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  @WithoutFrontLogs("Its cut would come before the last member hears that the board is open")
   void everyReplicaEndsWithItThoughServersFailDuringTheUpload(int seed) {
     BackupArchive archive = backUp(UnaryOperator.identity());
     found(seed);

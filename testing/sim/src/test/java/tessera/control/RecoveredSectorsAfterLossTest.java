@@ -18,6 +18,7 @@ import tessera.api.Command;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.log.Log;
+import tessera.sim.WithoutFrontLogs;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -25,6 +26,7 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.world.OfflineLog;
 import tessera.sim.world.SimulatedArchive.ReadErrors;
 
+@WithoutFrontLogs("It finds the edits to spoil by their places in the segments")
 final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   @Test
   void theEditsThatTheSurvivorCouldNotReadBecomeAKeptCopy() {

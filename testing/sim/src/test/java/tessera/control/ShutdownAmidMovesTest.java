@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
+import tessera.sim.WithoutFrontLogs;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
@@ -38,6 +39,7 @@ final class ShutdownAmidMovesTest extends FleetScenario {
   @ExpectedToFail(
       value = "members with such disks count as out of touch at times",
       withExceptions = Violation.class)
+  @WithoutFrontLogs("It slows only the lanes' own disks")
   void noMoveIsAbortedBesideVerySlowDisks() {
     stopAmidMoves(D, 0, 600);
 

@@ -30,6 +30,7 @@ import tessera.backup.BackupArchive;
 import tessera.backup.ClusterClient;
 import tessera.base.ServerId;
 import tessera.group.api.GroupSettings;
+import tessera.sim.WithoutFrontLogs;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -126,6 +127,7 @@ class SurvivorsTailTest extends FleetScenario {
 
   /** The decider remembers the voter's former number, and is not told of the loss. */
   @Test
+  @WithoutFrontLogs("It restarts a server between two of its log's syncs")
   void aConfirmedMoveIsRepeatedWithTheVotersNewNumber() {
     makeBoardsWithTheDeciderOn(A, B, C);
     Submission move = fleet.planner("pia").via(A).submit(decider.part(), board.part());

@@ -6,7 +6,23 @@ public final class ScenarioSeed {
 
   private static final long USUAL = 7;
 
+  private static final ThreadLocal<Boolean> MAY_HAVE_FRONT_LOGS =
+      ThreadLocal.withInitial(() -> true);
+
   private ScenarioSeed() {}
+
+  /**
+   * Returns whether a scenario's servers have front logs, as they do if the property is even. Both
+   * ways matter, since a real lane syncs its own log while the front log is closed, full or
+   * stalled.
+   */
+  static boolean hasFrontLogs() {
+    return Long.getLong(PROPERTY, USUAL) % 2 == 0 && MAY_HAVE_FRONT_LOGS.get();
+  }
+
+  public static void allowFrontLogs(boolean areAllowed) {
+    MAY_HAVE_FRONT_LOGS.set(areAllowed);
+  }
 
   /**
    * Returns the scenario's own seed, unless the property is set. Then the usual seed, 7, becomes
