@@ -42,8 +42,9 @@ public final class DescriptorShortageTest {
   public static void main(String[] args) throws Exception {
     Path folder = Path.of(args[0]);
     try (SegmentFiles files = SegmentFiles.open(folder)) {
-      files.create(0, 4096, new byte[0]); // This also loads the classes, which takes descriptors.
-      var creation = new FutureTask<>(() -> files.create(1, 4096, new byte[0]));
+      files.create(
+          0, 4096, new byte[0], false); // This also loads the classes, which takes descriptors.
+      var creation = new FutureTask<>(() -> files.create(1, 4096, new byte[0], false));
       var creator = new Thread(creation);
       var flood = new ArrayList<FileChannel>();
       try {

@@ -39,7 +39,7 @@ final class DestroyedFilesTest {
     folder = parent.resolve("data");
     segment = folder.resolve("000000000001.log");
     files = SegmentFiles.open(folder);
-    files.create(1, SIZE, new byte[0]);
+    files.create(1, SIZE, new byte[0], false);
     assertThat(write(1)).isTrue();
     afterFirstWrite = Files.readAllBytes(segment);
     assertThat(write(2)).isTrue();

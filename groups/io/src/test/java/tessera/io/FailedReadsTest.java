@@ -35,7 +35,7 @@ final class FailedReadsTest {
     folder = parent.resolve("data");
     segment = folder.resolve("000000000001.log");
     files = open();
-    files.create(1, SIZE, new byte[0]);
+    files.create(1, SIZE, new byte[0], false);
     write(1);
     write(2);
     content = Files.readAllBytes(segment);
@@ -61,7 +61,7 @@ final class FailedReadsTest {
   void aSegmentIsCreatedWhileReadsFail() throws IOException {
     device.failAll();
 
-    assertThat(files.create(2, SIZE, new byte[0])).isTrue();
+    assertThat(files.create(2, SIZE, new byte[0], false)).isTrue();
 
     device.recover();
     assertThat(files.areSound()).isTrue();
@@ -81,7 +81,7 @@ final class FailedReadsTest {
       value = "a whole bad file counts as an outage",
       withExceptions = UnreadableFileException.class)
   void aWholeFileThatStaysBadBesideAReadableOneIsGivenUpAndKept() throws IOException {
-    files.create(2, SIZE, new byte[0]);
+    files.create(2, SIZE, new byte[0], false);
     files.close();
     device.failAll();
     var other = new FailingDevice();

@@ -19,7 +19,7 @@ final class NoDirectReadsTest {
     assumeTrue(succeeds("mount", "-t", "ramfs", "ramfs", folder.toString()), "only root can mount");
     try {
       try (var files = SegmentFiles.open(folder)) {
-        files.create(1, 1 << 20, new byte[0]);
+        files.create(1, 1 << 20, new byte[0], false);
         files.write(1, 0, ByteBuffer.wrap(new byte[] {7}), null);
       }
       Path segment = folder.resolve("000000000001.log");

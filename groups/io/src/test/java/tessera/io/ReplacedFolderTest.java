@@ -103,7 +103,7 @@ final class ReplacedFolderTest {
           new FutureTask<Void>(
               () -> {
                 for (int i = 0; i < 5_000; i++) {
-                  files.create(i, 0, new byte[0]);
+                  files.create(i, 0, new byte[0], false);
                   files.delete(i);
                 }
                 return null;

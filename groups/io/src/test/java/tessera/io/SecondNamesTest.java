@@ -26,7 +26,7 @@ final class SecondNamesTest {
     this.folder = folder;
     segment = SegmentFiles.pathOf(folder, 1);
     files = SegmentFiles.open(folder);
-    files.create(1, SIZE, new byte[0]);
+    files.create(1, SIZE, new byte[0], false);
     files.write(1, 0, ByteBuffer.wrap(new byte[] {7}), null);
   }
 
@@ -60,7 +60,7 @@ final class SecondNamesTest {
 
   @Test
   void aSegmentThatTheLogHasFreedStaysAway() throws IOException {
-    files.create(2, SIZE, new byte[0]);
+    files.create(2, SIZE, new byte[0], false);
     files.delete(1);
 
     restart();
@@ -96,7 +96,7 @@ final class SecondNamesTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1})
   void nothingJoinsALogThatAnEarlierReleaseHasBegunSince(long begun) throws IOException {
-    files.create(2, SIZE, new byte[0]);
+    files.create(2, SIZE, new byte[0], false);
     Files.delete(segment);
     Files.delete(SegmentFiles.pathOf(folder, 2));
     Files.write(SegmentFiles.pathOf(folder, begun), segmentOfAnotherLog());

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +16,10 @@ import tessera.server.runtime.CpuList;
 /** All servers are killed while the latest edits are in their front logs alone. */
 final class FrontLogTest {
   private static final Path STATUS = Path.of("/proc/self/status");
+
+  /** They fill more than the segments that a start makes. */
+  private static final int LARGE_EDITS = 450;
+
   private static final String SETTINGS = "{'app':'json','init':[]}";
   private static final String EDIT =
       "{'client':'c','n':%d,'boards':{'doc':[{'op':'add','path':'/-','value':%1$d}]}}";
@@ -44,6 +49,31 @@ final class FrontLogTest {
         assertThat(server.http.insist("GET", "/v1/boards/doc", "").json().at("/state"))
             .hasSize(edits);
       }
+    }
+  }
+
+  /** A busy log only reserves its new segments, where a quiet one fills them with zeros. */
+  @Test
+  void soIsEveryEditInSegmentsThatABusyLogHasMade(@TempDir(cleanup = ON_SUCCESS) Path dir)
+      throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      ProcessCluster.Server server = cluster.server("s1");
+      cluster.found();
+      assertThat(server.http.insist("PUT", "/v1/boards/doc", SETTINGS).code()).isIn(200, 201);
+      String large = "{'op':'add','path':'/-','value':'%s'},{'op':'remove','path':'/0'}";
+      String edit = "{'client':'c','n':%d,'settled':%d,'boards':{'doc':[" + large + "]}}";
+
+      for (int n = 1; n <= LARGE_EDITS; n++) {
+        String body = edit.formatted(n, n - 1, "x".repeat(200_000));
+        assertThat(server.http.insist("POST", "/v1/edits", body).code()).isEqualTo(200);
+      }
+      cluster.servers.forEach(ProcessCluster.Server::kill);
+      for (ProcessCluster.Server each : cluster.servers) {
+        each.start();
+      }
+
+      assertThat(server.http.insist("GET", "/v1/boards/doc", "").json().at("/seq").asInt())
+          .isEqualTo(LARGE_EDITS);
     }
   }
 
