@@ -34,7 +34,7 @@ The second run failed because the model let a deposit outlive a flush. A copy fr
 
 - **One place for each proof.** Keeping the mark valid beside a deposit, or depositing with every peer, allows two heirs. So a replica deposits only if its group would otherwise stall. For all other groups the mark is better, since it does not depend on one particular peer.
 - **A deposit for each group, and not one for the server.** A serial number in the directory was the first idea. But the directory can be the stalled group itself, and a single witness can be the next server to die. A member of the group is needed for the quorum anyway.
-- **An heir waits for a proven peer.** Without that, two of three servers that were killed, declared lost and started again out of reach would resume their old era and confirm edits, which they could not do before. The price is that a board still waits if all its living members were down at once.
+- **An heir waits for a proven peer.** Without that, two of three servers that were killed, declared lost and started again out of reach would resume their old era and confirm edits, which they could not do before. The price was that a board waited if all its living members were down at once, until [the directory's answer](restart-together.md) came to do as well.
 - **The mark holds a batch's number, and not only a process.** A copy that was taken while the server ran names the same process. The number also exposes damage to the last batch, which otherwise looks like a torn write.
 - **The mark is named for the folder's path.** A wipe then overwrites it, and no marks pile up on a server.
 

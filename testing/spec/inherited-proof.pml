@@ -11,6 +11,8 @@
  * admissions up to some number. With -DFAILED_PROPOSAL one proposal admits process 0 and fails, and
  * views with lower numbers may follow among the servers that did not promise it.
  *
+ * With -DTOGETHER server 1 may restart too, on its current disk, and inherit with no peer proven.
+ *
  * Server 0's second process stands for a start on another machine, which neither reads nor changes
  * the mark. Its disk is empty or, with -DCOPIED_DISK, a copy. With -DALONE it never starts.
  *
@@ -19,6 +21,7 @@
  */
 
 #define HEIR_CONFIRMS 4
+#define HEIRS_CONFIRM 5
 
 /* A proof is out of date if an earlier process of server 0 was admitted after the disk's last flush. */
 unsigned viewsAtStart : 3;
@@ -49,7 +52,7 @@ typedef Claim {
 
 Process oldDisk;
 Claim claim, oldClaim;
-bool hasOldDisk, isHeir, isAway, isCurrent = true;
+bool hasOldDisk, isHeir, isOtherHeir, isAway, isCurrent = true;
 unsigned serial : 3 = 1;
 unsigned oldSerial : 3;
 byte keptBy[SERVERS]; /* the serial that each peer has in its memory */
@@ -165,7 +168,7 @@ inline vouch() {
 
 active proctype Machine() {
   byte me, keeper;
-  bool matches;
+  bool matches, otherHasProof;
   running != 0;
   do
   :: d_step { !hasOldDisk -> copyDisk() }
@@ -185,6 +188,14 @@ active proctype Machine() {
 #ifdef MARK
   :: d_step { serial <= STOPS -> stop(false, true) }
   :: d_step { serial <= STOPS && hasOldDisk -> stop(true, true) }
+#endif
+#ifdef TOGETHER
+  /* Its mark lasts until it is used, and after a reboot it is never used. */
+  :: d_step { me = 1; otherHasProof = otherHasProof || has(proven, me); restart(); me = 0 }
+  :: d_step { otherHasProof -> proven = proven | only(1); otherHasProof = false; isOtherHeir = (WITNESS == HEIRS_CONFIRM) }
+  :: d_step {
+    witness(HEIRS_CONFIRM, isHeir && isOtherHeir && views > 0 && isPrefix(editOf(views), safe) && process[SERVERS - 1].promise == 0)
+  }
 #endif
 #ifdef DEPOSIT
   :: atomic {

@@ -29,6 +29,7 @@ import tessera.board.multiboard.StepSender;
 import tessera.catalog.Catalog;
 import tessera.control.fleet.ReplicaLifecycle;
 import tessera.control.recovery.DirectoryRecovery;
+import tessera.control.recovery.EraConfirmer;
 import tessera.control.recovery.LostServerSearch;
 import tessera.control.recovery.Vouching;
 import tessera.control.survey.AuditCopies;
@@ -223,6 +224,13 @@ public final class Lane {
     boards.addListener(
         new LostServerSearch(boards, stack.groups(), directoryStack.directory, stack.clock())
             ::onReplicaChanged);
+    new EraConfirmer(
+            directoryStack.mirror,
+            directoryStack.directory,
+            boards,
+            fencing.fence::isUp,
+            stack.clock())
+        .start();
     return recovery;
   }
 

@@ -84,9 +84,6 @@ final class ConnectedMajorityTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "members that have all inherited their proofs make no quorum",
-      withExceptions = Violation.class)
   void twoOfThreeGoOnAfterTheyRestartTogether() {
     begin(THREE);
     fleet.crash(F);

@@ -349,7 +349,7 @@ class InheritedProofTest extends GroupScenario {
     assertThat(timeOf(() -> confirmVia(D))).isLessThan(ofSeconds(2));
   }
 
-  /** They may have been declared lost meanwhile. */
+  /** They may have been declared lost meanwhile, which only the directory could deny. */
   @Test
   void serversThatWereAllDownDoNotGoOnAmongThemselves() {
     begin(THREE);
@@ -357,8 +357,10 @@ class InheritedProofTest extends GroupScenario {
     stop(D, Stop.KILL);
     stop(E, Stop.KILL);
 
+    network.partition(List.of(D, E));
     fleet.restart(D, E);
 
+    fleet.runFor(AGES.multipliedBy(3));
     assertStuck(D, E);
     recover();
   }

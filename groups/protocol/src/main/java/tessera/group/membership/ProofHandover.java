@@ -40,6 +40,7 @@ public final class ProofHandover {
   private final StepTrigger trigger;
   private final GroupResources resources;
   private boolean isDepositing;
+  private boolean isEraConfirmed;
   private long nextClaimNanos = Clock.NEVER;
 
   ProofHandover(
@@ -60,8 +61,8 @@ public final class ProofHandover {
   }
 
   /**
-   * Takes up an inherited proof once a peer is proven. Servers that were all down may have been
-   * declared lost meanwhile, and must not resume their era among themselves.
+   * Takes up an inherited proof once a peer is proven, or the era is confirmed. Servers that were
+   * all down may have been declared lost meanwhile, and must not resume their era among themselves.
    */
   void step() {
     if (!hardState.isSilent()) {
@@ -124,7 +125,16 @@ public final class ProofHandover {
   }
 
   private boolean isAboutToInherit() {
-    return hardState.mayInherit() && !provenPeers().isEmpty();
+    return hardState.mayInherit() && (isEraConfirmed || !provenPeers().isEmpty());
+  }
+
+  /** A sole member has {@linkplain HardState#awaitsOperator rules of its own}. */
+  public boolean hasUnusedProof() {
+    return hardState.mayInherit() && hardState.roster().size() > 1;
+  }
+
+  public void onEraConfirmed() {
+    isEraConfirmed = hasUnusedProof();
   }
 
   private boolean hasKeeperThat(BiPredicate<GroupPeer, Deposit> test) {

@@ -37,6 +37,7 @@ enum Fault {
   WIPED_DISK(ServerFaults::wipe),
   PIVOT(CompoundFaults::pivot),
   TWO_HEIRS(TwoHeirsFault::inject),
+  JOINT_RESTART(JointRestartFault::inject),
   FORGOTTEN_ACK(ForgottenAckFault::inject),
   HALF_HEARD_PROPOSAL(HalfHeardProposal::inject),
   BUSY_HANDOVER(CompoundFaults::busyHandover),
