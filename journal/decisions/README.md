@@ -107,6 +107,7 @@
 - [Which cluster serves after a restore](replacing-a-cluster.md)
 - [From the gateway to the board](request-path.md)
 - [A restart beside a dead server](restart-beside-a-dead-server.md)
+- [Two members restart together beside a dead third](restart-together.md)
 - [Pausing between the syncs of a busy log](resting-log.md)
 - [A budget for clients' retries](retry-budget.md)
 - [Changing which servers hold a board](roster-changes.md)
