@@ -42,16 +42,6 @@ final class BackupRoutingTest {
   }
 
   @Test
-  void aCommandThatCannotRestoreKeptCopiesGetsNoList() throws Exception {
-    assertThat(server.admin().send("POST", "/v1/archival?cluster=c1", "\0\0").toString())
-        .contains("too old");
-    assertThat(server.requests).isEmpty();
-
-    ask("c1", Map.of(), new BackupRequest.ListBoards(""));
-    assertThat(server.requests).hasSize(1);
-  }
-
-  @Test
   void aCommandThatWouldMisreadAMarkGetsNone() throws Exception {
     assertThat(server.admin().send("POST", "/v1/archival", "\2\5north").toString())
         .contains("too old");

@@ -518,9 +518,7 @@ public final class HttpRoutes {
       }
       Function<Reply, FullHttpResponse> show =
           reply -> HttpResponses.encoded(request, forCommand(reply.answer()));
-      // Commands before 7e778559 would misread a mark, and could not restore a kept copy.
-      if ((request instanceof BackupRequest.Mark && !query.containsKey("cluster"))
-          || (request instanceof BackupRequest.ListBoards && !query.containsKey("copies"))) {
+      if (request instanceof BackupRequest.Mark && !query.containsKey("cluster")) {
         respond(HttpResponses.encoded(request, BackupRequest.Mark.COMMAND_TOO_OLD));
       } else {
         inNamedCluster(show, () -> administer(bearer, request, message, show));
