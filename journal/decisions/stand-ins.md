@@ -60,3 +60,9 @@ Load balancing at first counted a returning server as empty, and filled it with 
 The first run of the torture's `zone flaps` left one board with a stand-in for good. Its stand-in was reported down for a moment, so the directory cancelled the swap and forgot the regulars, just as the group added that server. The roster was then trimmed like any other. We had seen this race, and had judged it too rare to handle. A roster that is one too large beside a missing member now gets its regulars back. A second run passed, and a unit test has the race.
 
 A scenario that deleted the history's files on both regulars, one after the other, failed to lose anything. The stand-in had copied them in between, as it should.
+
+## A stand-in with the token kept the dead member for 13 s
+
+A sequencer lets a leaver go at once only if that is *gone*, as long as any member still lacks history. Each server judges that by its own failure detector, after 15 s of silence. A stand-in begins to miss the dead member only when it arrives, and always lacks history. So if it got the token, the roster stayed at four, and needed all three that ran.
+
+A sequencer that lacks history itself now does not wait for a suspected leaver that it has never heard. A majority of the next roster must still have the whole history (`StandInTest.aStandInThatGetsTheTokenDropsTheDeadMemberAtOnce`).

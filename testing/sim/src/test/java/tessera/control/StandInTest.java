@@ -186,6 +186,28 @@ class StandInTest extends FleetScenario {
   }
 
   @Test
+  void aStandInThatGetsTheTokenDropsTheDeadMemberAtOnce() {
+    beginWith(4, layout(6).withSmallSettings(), 3);
+    SimulatedBoard board = boards.get(0);
+    ServerId absentee = memberOtherThan(A);
+    edit(board, EDITS);
+    fleet.crash(absentee);
+    fleet.runUntil(() -> board.roster().size() == 4);
+    ServerId standIn = board.roster().get(3);
+
+    // Servers that are about to stop pass their tokens on.
+    homes.get(0).stream()
+        .filter(it -> !it.equals(absentee))
+        .sorted()
+        .forEach(it -> fleet.server(it).terminate(HALF_A_MINUTE.toNanos(), () -> {}));
+    fleet.runUntil(() -> board.hasSequencer(standIn));
+    assertThat(board.roster()).contains(absentee);
+    fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(board.roster()).doesNotContain(absentee);
+  }
+
+  @Test
   void aStandInCopiesTheHistoryOnceItsAbsenteeIsGivenUp() {
     beginWith(6, layout(6).withSmallSettings(), 3);
     ServerId absentee = memberOtherThan(A);
