@@ -441,9 +441,6 @@ class SmallHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a member that waits before a message asks for no snapshot",
-      withExceptions = Violation.class)
   void aMemberGoesOnOnceItsBoardHasShrunk() {
     SimulatedBoard north = fleet.createBoard("north", A, B, C);
     outgrowC(north);

@@ -15,7 +15,8 @@ import tessera.log.Ledger;
 import tessera.runtime.Clock;
 
 /**
- * Replaces a replica's long log with a peer's snapshot, when a full disk can free nothing else.
+ * Replaces a replica's long log with a peer's snapshot, when a full disk can free nothing else, or
+ * when the log leads through a state that the heap cannot hold.
  *
  * <p>A replica that has fallen behind cannot have its state confirmed, so it can make no
  * checkpoint, and all of its log counts as live. It would need room to catch up, and need to catch
@@ -90,6 +91,20 @@ public final class LogShrinker {
     nextNanos = trigger.nowNanos() + RETRY_NANOS;
     receiver.replaceLog(donors, view.getAsLong(), this::accepts);
     return true;
+  }
+
+  /** The state may have shrunk since the message that this replica has no memory for. */
+  public void step(MemoryWait memoryWait) {
+    if (memoryWait.isTimeForSnapshot()) {
+      viewToCatchUpIn.get().ifPresent(this::skipMessagesIn);
+    }
+  }
+
+  private void skipMessagesIn(long view) {
+    List<GroupPeer> donors = peers.othersAlive(peer -> isDonor(peer, view));
+    if (!donors.isEmpty() && donors.stream().noneMatch(it -> it.memberStatus().holdsLeavers())) {
+      receiver.skipMessages(donors, view);
+    }
   }
 
   private static boolean isDonor(GroupPeer peer, long view) {

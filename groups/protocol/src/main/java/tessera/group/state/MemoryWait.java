@@ -95,6 +95,17 @@ public final class MemoryWait {
     return fits;
   }
 
+  /** Is true once in a while during a wait before a message, which a snapshot might pass. */
+  boolean isTimeForSnapshot() {
+    boolean isTime =
+        neededBytes > 0
+            && !isForSnapshot
+            && !lacksState
+            && trigger.isPast(sinceNanos + REFETCH_NANOS);
+    sinceNanos = isTime ? trigger.nowNanos() : sinceNanos;
+    return isTime;
+  }
+
   /** Ends the wait if there is memory now, and publishes any change. */
   public void step() {
     keepsMessages = keepsMessages && application.needsLoggedMessages();

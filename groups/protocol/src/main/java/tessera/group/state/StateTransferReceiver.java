@@ -1,5 +1,6 @@
 package tessera.group.state;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static tessera.base.Invariants.invariant;
@@ -190,6 +191,14 @@ public final class StateTransferReceiver {
     begin(donors, view, true).shrinksLog = shrinksLog;
   }
 
+  /** Works like {@link #replaceLog} during a wait for memory, which a small snapshot ends. */
+  void skipMessages(List<GroupPeer> donors, long view) {
+    if (transfer == null && !delivery.isDisputed()) {
+      replaceLog(donors, view, unused -> true);
+      requireNonNull(transfer).endsMemoryWait = true;
+    }
+  }
+
   boolean mayReplaceLog() {
     boolean lacksRoom =
         transfer != null
@@ -325,7 +334,7 @@ public final class StateTransferReceiver {
     if (current.hasLostDonor()) {
       lostDonors++;
       fail();
-    } else if (memoryWait.isWaiting()) {
+    } else if (memoryWait.isWaiting() && !current.endsMemoryWait) {
       partial.clear();
       end(); // Entries that cannot be delivered would only take the other groups' memory.
     } else if (current.awaitsDelivery) {

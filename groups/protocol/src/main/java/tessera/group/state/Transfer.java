@@ -31,6 +31,8 @@ final class Transfer {
   /** Whether a flush waits for this transfer. Its group has stopped, so it is bound to end. */
   boolean isForFlush;
 
+  boolean endsMemoryWait;
+
   /** Whether the transfer has stopped until the application has caught up with the log. */
   boolean awaitsDelivery;
 
