@@ -21,13 +21,14 @@ public record BoardSelection(String glob, BoardSelection.Part part, List<String>
     public static final Part WHOLE = new Part(0, 1);
     public static final int MAX_COUNT = 1 << 16;
 
-    boolean includes(String board) {
-      if (count == 1) {
-        return true;
-      }
+    public static int hashOf(String board) {
       var hash = new CRC32C();
       hash.update(board.getBytes(UTF_8));
-      return hash.getValue() % count == index;
+      return (int) hash.getValue();
+    }
+
+    public boolean includes(int hash) {
+      return Integer.remainderUnsigned(hash, count) == index;
     }
 
     public boolean isWithin(Part other) {
@@ -49,7 +50,7 @@ public record BoardSelection(String glob, BoardSelection.Part part, List<String>
 
   /** Whether the glob and the part select the board, whatever the rights. */
   public boolean names(String board) {
-    return Globs.matches(glob, board) && part.includes(board);
+    return Globs.matches(glob, board) && (part.count == 1 || part.includes(Part.hashOf(board)));
   }
 
   public boolean includes(String board) {

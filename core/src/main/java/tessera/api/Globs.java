@@ -39,6 +39,9 @@ public final class Globs {
     while (inText < text.length()) {
       if (glob.startsWith("*", inGlob)) {
         afterStar = ++inGlob;
+        if (afterStar == glob.length()) {
+          return true;
+        }
         starEnd = inText;
       } else if (inGlob < glob.length() && glob.charAt(inGlob) == text.charAt(inText)) {
         inGlob++;

@@ -65,6 +65,12 @@ public final class Archive {
   /** Is empty, unless it is being written or could not be. */
   private Batch sealed;
 
+  /**
+   * The newest pack's entries, until their memory is needed for the next batch. A feed asks each
+   * board for a few recent edits, and a pack would have to decompress a whole block for those.
+   */
+  private WriteBuffer written = new WriteBuffer();
+
   private @Nullable Batch foundAgain;
   private long openBatch;
   private long nextCopyNanos = Long.MIN_VALUE;
@@ -332,6 +338,13 @@ public final class Archive {
       }
     }
     long lastPacked = buffered.isEmpty() ? last : buffered.firstKey() - 1;
+    List<Entry> recent = written.entriesOf(stream, WriteBuffer.START, page.last(), lastPacked);
+    if (page.last() < last && recent.size() == lastPacked - page.last()) {
+      recent.forEach(page::offer);
+      buffered.values().forEach(page::offer);
+      clock.timer(done).setAfter(1);
+      return;
+    }
     var rest = new EntryPage(lastPacked, last, page.maxBytes());
     buffered.values().forEach(rest::offer);
     store.submit(
@@ -403,6 +416,7 @@ public final class Archive {
       Batch emptied = sealed;
       sealed = open;
       open = emptied;
+      written = new WriteBuffer();
       openBatch++;
       isOpenDue = false;
       flushTimer.cancel();
@@ -432,7 +446,8 @@ public final class Archive {
       LOG.info("The history is being written again.");
       isFailing = false;
     }
-    sealed.onWritten();
+    WriteBuffer packed = sealed.onWritten();
+    written = packed.bytes() < 2L * settings.bufferBytes() ? packed : written;
     holdBackLog();
     isWriting = false;
     writeIfDue();

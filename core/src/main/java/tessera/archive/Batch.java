@@ -133,8 +133,8 @@ final class Batch {
     waiters.add(action);
   }
 
-  /** Empties the batch for its next use. */
-  void onWritten() {
+  /** Empties the batch for its next use, and returns its entries, which are valid until then. */
+  WriteBuffer onWritten() {
     if (releaseSegments != null) {
       releaseSegments.run();
       releaseSegments = null;
@@ -144,9 +144,10 @@ final class Batch {
     }
     logged.clear();
     loggedOrdinals.clear();
-    buffer.clear();
+    WriteBuffer written = buffer.clear();
     List<Runnable> due = List.copyOf(waiters);
     waiters.clear();
     due.forEach(Runnable::run);
+    return written;
   }
 }

@@ -218,18 +218,20 @@ final class Pack {
     /** Is empty if the block is damaged. */
     private List<Encoder> content = List.of();
 
-    private final Encoder buffer = new Encoder(0);
+    private Encoder buffer = new Encoder(0);
 
     /** The entries are valid until the next call. */
     List<Entry> entriesOf(Run run) throws IOException {
       if (!run.block().equals(block)) {
-        content =
-            read(
-                run.block(),
-                (columns, size) -> List.of(Columns.join(columns, size, buffer.clear())));
+        content = read(run.block(), this::join);
         block = run.block();
       }
       return content.isEmpty() ? List.of() : parse(content.get(0), run::entriesIn);
+    }
+
+    private List<Encoder> join(byte[] columns, int size) {
+      buffer = buffer.buffer().length < size ? new Encoder(size + size / 8) : buffer.clear();
+      return List.of(Columns.join(columns, size, buffer));
     }
   }
 

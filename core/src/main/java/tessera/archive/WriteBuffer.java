@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -37,7 +38,7 @@ final class WriteBuffer {
   /** The chunks of the last filling. New ones would be copied by the garbage collector. */
   private final ArrayDeque<ByteBuffer> spare = new ArrayDeque<>();
 
-  private final Long2LongHashMap newest = new Long2LongHashMap(START);
+  private Long2LongHashMap newest = new Long2LongHashMap(START);
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private long closedBytes;
 
@@ -114,12 +115,18 @@ final class WriteBuffer {
     return found.subList(0, kept);
   }
 
-  void clear() {
+  /** Empties the buffer, and returns one that has the former entries until this is added to. */
+  WriteBuffer clear() {
+    var former = new WriteBuffer();
+    former.chunks.addAll(chunks);
+    former.newest = newest;
+    former.closedBytes = bytes();
     spare.clear();
     chunks.stream().filter(used -> used.capacity() == CHUNK_BYTES).forEach(spare::add);
     chunks.clear();
-    newest.clear();
+    newest = new Long2LongHashMap(2 * newest.size(), Hashing.DEFAULT_LOAD_FACTOR, START);
     chunk = ByteBuffer.allocate(0);
     closedBytes = 0;
+    return former;
   }
 }

@@ -34,7 +34,6 @@ public final class Catalog {
   private final Siblings<Catalog> lanes;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
-  private final DirectoryForwarder forwarder;
   private final BoardResolver resolver;
   private final FleetCalls fleet;
   private final TimeoutQueue deadlines;
@@ -42,6 +41,7 @@ public final class Catalog {
   private final DeletionAges ages;
   private final HeadReporter reporter;
   private final HeadKeeper heads;
+  private final KeeperChoice keepers;
   private final FeedRequests feeds;
   private final QuotaGuard quotas;
 
@@ -56,7 +56,6 @@ public final class Catalog {
     this.lanes = lanes;
     this.mirror = directories.mirror();
     this.directory = directories.client();
-    this.forwarder = directories.forwarder();
     this.resolver = directories.resolver();
     this.fleet = fleet;
     this.deadlines = means.deadlines();
@@ -66,6 +65,9 @@ public final class Catalog {
         new HeadReporter(
             means, lanes.map(lane -> lane.reporter), boards, stack.liveness(), isFenced, clock);
     this.heads = new HeadKeeper(reporter, mirror, directory, means.addresses(), deadlines, clock);
+    this.keepers =
+        new KeeperChoice(
+            means.self(), mirror, directories.forwarder(), heads, stack.liveness(), clock);
     this.feeds =
         new FeedRequests(mirror, resolver, this::askKeeper, boards.heap(), deadlines, clock);
     this.quotas = new QuotaGuard(lanes.map(lane -> lane.quotas), boards, mirror, this, clock);
@@ -136,10 +138,8 @@ public final class Catalog {
       long timeoutNanos = deadlineNanos - clock.nanos(); // Each lane has its own clock.
       Consumer<Answer> back = lanes.callbackFrom(0, answer);
       lanes.tell(0, first -> first.askKeeper(request, first.clock.nanos() + timeoutNanos, back));
-    } else if (mirror.isWhole()) {
-      heads.submit((CatalogRequest.ToKeeper) request, deadlineNanos, answer);
     } else {
-      forwarder.refer(request, deadlineNanos, answer);
+      keepers.ask((CatalogRequest.ToKeeper) request, deadlineNanos, answer);
     }
   }
 

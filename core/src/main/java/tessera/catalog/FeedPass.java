@@ -42,7 +42,10 @@ final class FeedPass {
   private static final int USUAL_EDIT_BYTES = 400;
 
   private static final int MIN_EDITS_PER_TURN = 128;
-  private static final int MAX_EDITS_PER_TURN = 4_096;
+
+  /** A member reads and sends these within one turn of its own, while its boards' edits wait. */
+  private static final int MAX_EDITS_PER_TURN = 1_024;
+
   private static final int MAX_OPS_BYTES_PER_EDIT = 2 << 10;
 
   /** The reads under way double with each round of answers, so that large ones show early. */
@@ -94,6 +97,7 @@ final class FeedPass {
   private final CatalogAnswer.Heads heads;
   private final long begunNanos;
 
+  private final List<Turn> turns = new ArrayList<>();
   private final ArrayDeque<Turn> queue = new ArrayDeque<>();
   private final List<FeedEvent> events = new ArrayList<>();
   private final Set<String> unavailable = new TreeSet<>();
@@ -129,22 +133,21 @@ final class FeedPass {
 
   /** Begins with the heads, which must be those of this selection. */
   void begin(BoardSelection selection) {
-    var turns = new ArrayList<Turn>();
     Iterator<Map.Entry<String, Place>> known = places.entrySet().iterator();
     Map.Entry<String, Place> next = known.hasNext() ? known.next() : null;
     for (CatalogAnswer.Heads.Entry entry : heads.entries()) {
       while (next != null && next.getKey().compareTo(entry.board()) < 0) {
-        addUnlisted(next.getKey(), selection, turns);
+        addUnlisted(next.getKey(), selection);
         next = known.hasNext() ? known.next() : null;
       }
       boolean isKnown = next != null && next.getKey().equals(entry.board());
-      addListed(entry, isKnown ? requireNonNull(next).getValue() : null, turns);
+      addListed(entry, isKnown ? requireNonNull(next).getValue() : null);
       if (isKnown) {
         next = known.hasNext() ? known.next() : null;
       }
     }
     for (; next != null; next = known.hasNext() ? known.next() : null) {
-      addUnlisted(next.getKey(), selection, turns);
+      addUnlisted(next.getKey(), selection);
     }
     turns.stream().filter(it -> it.board.compareTo(cursor.nextBoard()) >= 0).forEach(queue::add);
     turns.stream().filter(it -> it.board.compareTo(cursor.nextBoard()) < 0).forEach(queue::add);
@@ -154,13 +157,13 @@ final class FeedPass {
   }
 
   /** A board that the token may no longer read keeps its place, and is not mentioned. */
-  private void addUnlisted(String board, BoardSelection selection, List<Turn> turns) {
+  private void addUnlisted(String board, BoardSelection selection) {
     if (selection.includes(board)) {
       turns.add(turnOf(board, null, places.get(board)));
     }
   }
 
-  private void addListed(CatalogAnswer.Heads.Entry entry, @Nullable Place place, List<Turn> turns) {
+  private void addListed(CatalogAnswer.Heads.Entry entry, @Nullable Place place) {
     BoardHead head = entry.head();
     if (!head.isKnown()) {
       unavailable.add(entry.board());
@@ -350,10 +353,10 @@ final class FeedPass {
 
   private long behind() {
     long edits = 0;
-    for (CatalogAnswer.Heads.Entry entry : heads.entries()) {
-      Place place = places.get(entry.board());
-      if (place == null || place.stage() != Stage.AWAITS_PRESENT) {
-        edits += entry.head().editsAfter(place == null ? 0 : place.seq());
+    for (Turn turn : turns) {
+      Place place = places.get(turn.board);
+      if (turn.head != null && (place == null || place.stage() != Stage.AWAITS_PRESENT)) {
+        edits += turn.head.editsAfter(place == null ? 0 : place.seq());
       }
     }
     return edits;

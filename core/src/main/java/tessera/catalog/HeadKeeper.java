@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
@@ -232,6 +234,7 @@ final class HeadKeeper {
         table != null && begunNanos - table.begunNanos() < CARRY_OVER_NANOS ? table : null;
     private @Nullable List<CatalogAnswer.Surveyed.Word> words;
     private @Nullable Boolean hasCaughtUp;
+    private boolean isNextUrgent;
 
     private long maxScans() {
       long bytes =
@@ -265,16 +268,14 @@ final class HeadKeeper {
       if (words != null && hasCaughtUp != null) {
         Directory whole = mirror.directory();
         boolean hasAllNames = hasCaughtUp && whole.whyIncomplete().isEmpty();
-        Slices.collect(
-            new HeadRows(whole, words, recent, labels),
-            clock,
-            rows -> onRows(whole, rows, hasAllNames));
+        var joined = new HeadRows(whole, words, recent, labels);
+        Slices.takeSteps(joined::step, clock, () -> onRows(whole, joined.rows, hasAllNames));
       }
     }
 
     private void onRows(Directory whole, List<HeadTable.Row> rows, boolean hasAllNames) {
-      isSurveying = false;
       if (!whole.isWhole() || whole.isRestoring()) {
+        isSurveying = false;
         Answer refusal = whole.isWhole() ? BoardResolver.restoring() : noLongerKeeper();
         List.copyOf(waiting).forEach(waiter -> waiter.finish(refusal));
         return;
@@ -288,32 +289,40 @@ final class HeadKeeper {
       table = made;
       unlabelled = null;
       forgetTimer.setAfter(FORGET_NANOS);
-      serveWaiters(made);
-    }
-
-    private void serveWaiters(HeadTable made) {
       // With no survey before it, this one cannot tell a passing token from a failure.
       boolean isDoubtful = recent == null && made.lacksHeads();
-      boolean isUrgent = false;
-      for (Waiter waiter : List.copyOf(waiting)) {
-        Scan scan = waiter.scan();
-        boolean lacksLabels =
-            waiter.request instanceof CatalogRequest.ListBoards && !unlabelledIn(made).isEmpty();
-        if (waiter.sinceSurvey == surveys
-            && !(waiter.request instanceof CatalogRequest.ListBoards)) {
-          continue; // It came after this survey had begun.
-        }
-        if (scan != null && !scans.contains(scan)) {
-          isUrgent = true;
-        } else if ((isDoubtful && waiter.extraSurveys == 0)
-            || (lacksLabels && waiter.extraSurveys < MAX_EXTRA_SURVEYS)) {
-          waiter.extraSurveys++;
-          isUrgent = true;
-        } else {
-          waiter.finish(answerTo(waiter, made));
-        }
+      Iterator<Waiter> rest = List.copyOf(waiting).iterator();
+      BooleanSupplier serveNext =
+          () -> {
+            if (rest.hasNext()) {
+              serve(rest.next(), made, isDoubtful);
+            }
+            return rest.hasNext();
+          };
+      Slices.takeSteps(serveNext, clock, this::end);
+    }
+
+    private void serve(Waiter waiter, HeadTable made, boolean isDoubtful) {
+      boolean isListing = waiter.request instanceof CatalogRequest.ListBoards;
+      if (waiter.sinceSurvey == surveys && !isListing) {
+        return; // It came after this survey had begun.
       }
-      if (isUrgent) {
+      Scan scan = waiter.scan();
+      boolean lacksLabels = isListing && !unlabelledIn(made).isEmpty();
+      if (scan != null && !scans.contains(scan)) {
+        isNextUrgent = true;
+      } else if ((isDoubtful && waiter.extraSurveys == 0)
+          || (lacksLabels && waiter.extraSurveys < MAX_EXTRA_SURVEYS)) {
+        waiter.extraSurveys++;
+        isNextUrgent = true;
+      } else {
+        waiter.finish(answerTo(waiter, made));
+      }
+    }
+
+    private void end() {
+      isSurveying = false;
+      if (isNextUrgent) {
         surveyTimer.setWithin(0);
       } else if (!waiting.isEmpty()) {
         surveyWhenDue();

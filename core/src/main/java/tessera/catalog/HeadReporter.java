@@ -37,10 +37,10 @@ import tessera.runtime.Clock;
 
 /** Answers surveys of heads, for one server's lanes and for the servers that it delegates to. */
 final class HeadReporter {
-  /** A turn looks at this many replicas, or searches about this much of their heap. */
-  private static final int REPLICAS_PER_SLICE = 512;
+  /** A step looks at this many replicas, or searches about this much of their heap. */
+  private static final int REPLICAS_PER_SLICE = 192;
 
-  private static final long SEARCHED_BYTES_PER_SLICE = 2 << 20;
+  private static final long SEARCHED_BYTES_PER_SLICE = 512 << 10;
 
   private final SurveyRound.Means means;
   private final Siblings<HeadReporter> lanes;
@@ -70,7 +70,8 @@ final class HeadReporter {
   }
 
   private void report(CatalogRequest.SurveyHeads survey, Consumer<List<Word>> done) {
-    Slices.collect(new OwnWords(survey), clock, done);
+    var own = new OwnWords(survey);
+    Slices.takeSteps(own::step, clock, () -> done.accept(own.words));
   }
 
   /**
@@ -98,7 +99,8 @@ final class HeadReporter {
   }
 
   /** This lane's words, slice by slice. */
-  private final class OwnWords implements Iterator<List<Word>> {
+  private final class OwnWords {
+    final List<Word> words = new ArrayList<>();
     private final List<CatalogRequest.SurveyHeads.Scan> scans;
     private final Set<Integer> labelled;
     private final Iterator<Board> rest;
@@ -111,14 +113,7 @@ final class HeadReporter {
           (isFenced.getAsBoolean() ? List.<Board>of() : List.copyOf(boards.all())).iterator();
     }
 
-    @Override
-    public boolean hasNext() {
-      return rest.hasNext();
-    }
-
-    @Override
-    public List<Word> next() {
-      var slice = new ArrayList<Word>();
+    boolean step() {
       searchedBytes = 0;
       for (int left = REPLICAS_PER_SLICE;
           left > 0 && searchedBytes < SEARCHED_BYTES_PER_SLICE && rest.hasNext();
@@ -126,10 +121,10 @@ final class HeadReporter {
         Board board = rest.next();
         Trust trust = board.equals(boards.get(board.group().id())) ? trustIn(board) : null;
         if (trust != null) {
-          slice.add(wordOf(board, trust));
+          words.add(wordOf(board, trust));
         }
       }
-      return slice;
+      return rest.hasNext();
     }
 
     private Word wordOf(Board board, Trust trust) {

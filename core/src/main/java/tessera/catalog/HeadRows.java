@@ -1,7 +1,5 @@
 package tessera.catalog;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,8 +20,10 @@ import tessera.guard.GuardedApp;
  * Joins a survey's words with the directory's boards, in slices, since a fleet has tens of
  * thousands. Boards that are being founded are left out, and so are those that can only be read.
  */
-final class HeadRows implements Iterator<List<HeadTable.Row>> {
-  private static final int SLICE = 1_024;
+final class HeadRows {
+  private static final int SLICE = 256;
+
+  final List<HeadTable.Row> rows = new ArrayList<>();
 
   private final Directory directory;
   private final Iterator<Word> words;
@@ -34,7 +34,7 @@ final class HeadRows implements Iterator<List<HeadTable.Row>> {
   /** The groups for which two replicas claim to be the sequencer. */
   private final Set<Integer> disputed = new HashSet<>();
 
-  private @Nullable String after = "";
+  private String after = "";
 
   /** The recent table stands in for a board that is silent once, as while its token passes. */
   HeadRows(Directory directory, List<Word> words, @Nullable HeadTable recent, LabelCache labels) {
@@ -45,23 +45,17 @@ final class HeadRows implements Iterator<List<HeadTable.Row>> {
     this.byGroup = new HashMap<>(2 * words.size());
   }
 
-  @Override
-  public boolean hasNext() {
-    return after != null;
-  }
-
-  @Override
-  public List<HeadTable.Row> next() {
+  /** Returns whether more remains to be done. */
+  boolean step() {
     if (words.hasNext()) {
       for (int left = 4 * SLICE; left > 0 && words.hasNext(); left--) {
         Word word = words.next();
         labels.learnFrom(word);
         byGroup.merge(word.group(), word, this::better);
       }
-      return List.of();
+      return true;
     }
-    var rows = new ArrayList<HeadTable.Row>();
-    Iterator<BoardEntry> boards = directory.boardsAfter(requireNonNull(after)).iterator();
+    Iterator<BoardEntry> boards = directory.boardsAfter(after).iterator();
     for (int left = SLICE; left > 0 && boards.hasNext(); left--) {
       BoardEntry board = boards.next();
       after = board.name();
@@ -69,8 +63,7 @@ final class HeadRows implements Iterator<List<HeadTable.Row>> {
         rows.add(rowOf(board));
       }
     }
-    after = boards.hasNext() ? after : null;
-    return rows;
+    return boards.hasNext();
   }
 
   private Word better(Word one, Word other) {

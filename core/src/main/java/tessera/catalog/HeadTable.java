@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BoardHead;
 import tessera.api.BoardSelection;
@@ -31,17 +32,36 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
   /**
    * One board.
    *
+   * @param hash that of the name, by which a part selects it
    * @param word what a replica has said, unless the head is unknown
    * @param isCarriedOver whether that was in the survey before
    */
   record Row(
       String board,
+      int hash,
       String app,
       BoardHead head,
       CatalogAnswer.Surveyed.@Nullable Word word,
       boolean isCarriedOver) {
+    Row(
+        String board,
+        String app,
+        BoardHead head,
+        CatalogAnswer.Surveyed.@Nullable Word word,
+        boolean isCarriedOver) {
+      this(board, BoardSelection.Part.hashOf(board), app, head, word, isCarriedOver);
+    }
+
     private CatalogAnswer.Heads.Entry toEntry(Map<String, String> labels) {
       return new CatalogAnswer.Heads.Entry(board, app, head, labels);
+    }
+
+    private boolean isHitBy(int scan) {
+      return word != null && !isCarriedOver && word.hits().contains(scan);
+    }
+
+    private boolean isUnsearched() {
+      return !head.isOfSequencer() && !head.isDeleted();
     }
 
     private CatalogAnswer.Heads.Entry toUnknown() {
@@ -60,12 +80,15 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
     return index >= 0 ? index : -index - 1;
   }
 
-  private Iterable<Row> select(BoardSelection selection, String after) {
+  /** The test is tried first, since it takes less time than the globs. */
+  private Iterable<Row> select(BoardSelection selection, String after, Predicate<Row> test) {
     String prefix = selection.prefix();
     int from = indexFrom(after.compareTo(prefix) >= 0 ? after + Character.MIN_VALUE : prefix);
     int to = Math.max(from, indexFrom(prefix + Character.MAX_VALUE));
     return () ->
-        rows.subList(from, to).stream().filter(row -> selection.includes(row.board)).iterator();
+        rows.subList(from, to).stream()
+            .filter(row -> test.test(row) && selection.includes(row.board))
+            .iterator();
   }
 
   boolean lacksHeads() {
@@ -74,7 +97,8 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
 
   CatalogAnswer.Heads heads(BoardSelection selection, boolean isFresh) {
     var entries = new ArrayList<CatalogAnswer.Heads.Entry>();
-    select(selection, "").forEach(row -> entries.add(row.toEntry(Map.of())));
+    select(selection, "", row -> selection.part().includes(row.hash))
+        .forEach(row -> entries.add(row.toEntry(Map.of())));
     return new CatalogAnswer.Heads(entries, "", isFresh, hasAllNames);
   }
 
@@ -102,7 +126,7 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
   CatalogAnswer.Heads page(CatalogRequest.ListBoards request, LabelCache cache) {
     var entries = new ArrayList<CatalogAnswer.Heads.Entry>();
     long bytes = 0;
-    for (Row row : select(request.selection(), request.after())) {
+    for (Row row : select(request.selection(), request.after(), any -> true)) {
       Map<String, String> labels = row.word == null ? null : cache.labelsOf(row.word);
       if ((row.head.isDeleted() && !request.includesDeleted())
           || (labels != null && !hasAll(labels, request.labels()))) {
@@ -129,13 +153,13 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
   CatalogAnswer.Heads candidates(BoardSelection selection, int scan) {
     var entries = new ArrayList<CatalogAnswer.Heads.Entry>();
     int hits = 0;
-    for (Row row : select(selection, "")) {
-      if (row.word != null && !row.isCarriedOver && row.word.hits().contains(scan)) {
+    for (Row row : select(selection, "", it -> it.isHitBy(scan) || it.isUnsearched())) {
+      if (row.isHitBy(scan)) {
         entries.add(row.toEntry(Map.of()));
         if (++hits == MAX_CANDIDATES) {
           return new CatalogAnswer.Heads(entries, row.board, true, hasAllNames);
         }
-      } else if (!row.head.isOfSequencer() && !row.head.isDeleted()) {
+      } else {
         entries.add(row.toUnknown());
       }
     }

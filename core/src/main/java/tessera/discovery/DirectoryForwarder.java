@@ -143,7 +143,8 @@ public final class DirectoryForwarder {
     return deadlineNanos - clock.nanos() > MILLISECONDS.toNanos(50);
   }
 
-  private void ask(
+  /** Tries only these keepers. */
+  public void ask(
       List<ServerId> keepers, Request request, long deadlineNanos, Consumer<Answer> answer) {
     // The keeper must time out first, so that it can report the reason.
     long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, deadlineNanos - clock.nanos())) * 7 / 8;

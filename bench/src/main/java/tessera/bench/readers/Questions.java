@@ -59,7 +59,10 @@ record Questions(Session session, Finding finding) {
   }
 
   void searchFor(OwnBoard own) {
-    Matches found = timed(() -> session.search(own.name, "*"));
+    // Equal searches would share one scan.
+    String prefix =
+        own.name.substring(0, own.name.length() - ThreadLocalRandom.current().nextInt(6));
+    Matches found = timed(() -> session.search(prefix, "*"));
     finding.require(
         found.matches().stream().map(Matches.Match::board).toList().equals(List.of(own.name))
             || found.unavailable().contains(own.name)

@@ -67,6 +67,7 @@ public final class GatewayResources {
   final LongAdder slowSenders = new LongAdder();
   final StateWorker digester = new StateWorker("tessera-digest");
   final StateWorker differ = new StateWorker("tessera-diff");
+  final StateWorker pager = new StateWorker("tessera-pages");
 
   public GatewayResources(int loops) {
     this(loops, false, new ServerHeap(HEAP_BYTES));

@@ -239,6 +239,17 @@ public final class ServiceBridge {
     }
   }
 
+  /**
+   * Encodes a page of so many bytes, and calls {@code done} on the loop. If the worker is behind,
+   * the loop does it, since a refusal would waste the reads that have filled the page.
+   */
+  public <T> void encodePage(long bytes, Supplier<T> work, Consumer<T> done) {
+    if (bytes <= StateWorker.SMALL_BYTES
+        || !resources.pager.offer(bytes, () -> onLoop(done).accept(work.get()))) {
+      done.accept(work.get());
+    }
+  }
+
   private <T> void workOn(
       StateWorker worker,
       long bytes,

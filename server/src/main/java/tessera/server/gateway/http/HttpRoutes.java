@@ -835,7 +835,10 @@ public final class HttpRoutes {
     /** Submits a request that changes nothing. */
     void ask(Request request, long timeoutMillis) {
       changesNothing = true;
-      Consumer<Reply> show = reply -> respond(HttpResponses.of(reply));
+      Consumer<Reply> show =
+          reply ->
+              bridge.encodePage(
+                  ResponseJson.bytes(reply.answer()), () -> HttpResponses.of(reply), this::respond);
       charged(charge -> bridge.submit(request, timeoutMillis, charge, show));
     }
 
