@@ -37,7 +37,21 @@ final class CallSearch {
   }
 
   private boolean isVessel(Utf8Text name) {
-    return search.vessel().isEmpty() || search.matchesVessel(name.toString());
+    return search.vessel().isEmpty() || (mayBeginAlike(name) && search.matchesVessel(name.toString()));
+  }
+
+  /** A search passes over every call of the fleet, so it decodes only the names that may match. */
+  private boolean mayBeginAlike(Utf8Text name) {
+    for (int i = 0; i < Math.min(name.length(), search.vessel().length()); i++) {
+      byte own = name.bytes()[name.from() + i];
+      char wanted = search.vessel().charAt(i);
+      if (own < 0 || wanted > Byte.MAX_VALUE) {
+        return true;
+      } else if (Character.toLowerCase(own) != Character.toLowerCase(wanted)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean hasField(List<CustomField> fields) {

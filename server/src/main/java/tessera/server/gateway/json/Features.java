@@ -19,7 +19,9 @@ final class Features {
           new Feature("undelete", Formats.BOARD_MARKS),
           new Feature("changes", Formats.BOARD_MARKS),
           new Feature("listing", Formats.BOARD_MARKS),
-          new Feature("search", Formats.BOARD_MARKS));
+          new Feature("search", Formats.BOARD_MARKS),
+          new Feature("revocation", 0),
+          new Feature("quotas", Formats.BOARD_MARKS));
 
   private Features() {}
 
