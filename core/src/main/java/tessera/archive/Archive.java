@@ -337,14 +337,12 @@ public final class Archive {
         buffered.put(entry.ordinal(), entry);
       }
     }
-    long lastPacked = buffered.isEmpty() ? last : buffered.firstKey() - 1;
-    List<Entry> recent = written.entriesOf(stream, WriteBuffer.START, page.last(), lastPacked);
-    if (page.last() < last && recent.size() == lastPacked - page.last()) {
-      recent.forEach(page::offer);
-      buffered.values().forEach(page::offer);
-      clock.timer(done).setAfter(1);
-      return;
+    long lastUnbuffered = buffered.isEmpty() ? last : buffered.firstKey() - 1;
+    List<Entry> recent = written.entriesOf(stream, WriteBuffer.START, page.last(), lastUnbuffered);
+    if (recent.size() == lastUnbuffered - page.last()) {
+      recent.forEach(entry -> buffered.put(entry.ordinal(), entry));
     }
+    long lastPacked = buffered.isEmpty() ? last : buffered.firstKey() - 1;
     var rest = new EntryPage(lastPacked, last, page.maxBytes());
     buffered.values().forEach(rest::offer);
     store.submit(

@@ -64,7 +64,9 @@ public final class Catalog {
     this.reporter =
         new HeadReporter(
             means, lanes.map(lane -> lane.reporter), boards, stack.liveness(), isFenced, clock);
-    this.heads = new HeadKeeper(reporter, mirror, directory, means.addresses(), deadlines, clock);
+    this.heads =
+        new HeadKeeper(
+            reporter, mirror, directory, means.addresses(), deadlines, clock, stack.metrics());
     this.keepers =
         new KeeperChoice(
             means.self(), mirror, directories.forwarder(), heads, stack.liveness(), clock);

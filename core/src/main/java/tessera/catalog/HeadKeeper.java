@@ -19,6 +19,8 @@ import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.CatalogRequest.SurveyHeads.Scan;
 import tessera.api.Report;
+import tessera.base.Counter;
+import tessera.base.Metrics;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
@@ -67,7 +69,7 @@ final class HeadKeeper {
     final CatalogRequest.ToKeeper request;
     final Consumer<Answer> answer;
     final TimeoutQueue.Deadline timeout;
-    final long sinceSurvey = surveys;
+    final long sinceSurvey = surveys.value();
     int extraSurveys;
 
     Waiter(CatalogRequest.ToKeeper request, long deadlineNanos, Consumer<Answer> answer) {
@@ -114,7 +116,7 @@ final class HeadKeeper {
   private int searches;
 
   /** Counts the surveys that have begun. */
-  private long surveys;
+  private final Counter surveys;
 
   HeadKeeper(
       HeadReporter reporter,
@@ -122,7 +124,12 @@ final class HeadKeeper {
       DirectoryClient directory,
       AddressDistributor addresses,
       TimeoutQueue deadlines,
-      Clock clock) {
+      Clock clock,
+      Metrics metrics) {
+    this.surveys =
+        metrics.counter(
+            "board_surveys_total",
+            "Surveys of all boards that this server began for feeds, listings, searches and quotas.");
     this.reporter = reporter;
     this.mirror = mirror;
     this.directory = directory;
@@ -215,7 +222,7 @@ final class HeadKeeper {
 
   private void survey() {
     isSurveying = true;
-    surveys++;
+    surveys.increment();
     new Survey().begin();
   }
 
@@ -304,7 +311,7 @@ final class HeadKeeper {
 
     private void serve(Waiter waiter, HeadTable made, boolean isDoubtful) {
       boolean isListing = waiter.request instanceof CatalogRequest.ListBoards;
-      if (waiter.sinceSurvey == surveys && !isListing) {
+      if (waiter.sinceSurvey == surveys.value() && !isListing) {
         return; // It came after this survey had begun.
       }
       Scan scan = waiter.scan();

@@ -37,7 +37,8 @@ final class CallSearch {
   }
 
   private boolean isVessel(Utf8Text name) {
-    return search.vessel().isEmpty() || (mayBeginAlike(name) && search.matchesVessel(name.toString()));
+    return search.vessel().isEmpty()
+        || (mayBeginAlike(name) && search.matchesVessel(name.toString()));
   }
 
   /** A search passes over every call of the fleet, so it decodes only the names that may match. */

@@ -20,6 +20,7 @@ import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.app.SearchingApp;
+import tessera.base.ServerId;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
@@ -65,6 +66,30 @@ class ListingAndSearchTest extends FleetScenario {
     fleet.crash(F);
     fleet.runFor(Duration.ofSeconds(5));
     assertThat(list(all).entries()).map(it -> it.head().isKnown()).containsExactly(false, true);
+  }
+
+  @Test
+  void oneKeeperSurveysForItsZoneAndOthersStandInWhileItIsPaused() {
+    begin(1, 7);
+    var board = fleet.createBoard("north", B, C, D);
+    fleet.runUntil(fleet.planner("ines").submit(board, book("c1"))::isConfirmed);
+    var search = new CatalogRequest.Search(BoardSelection.ALL, AURORA);
+    List<ServerId> zone = fleet.zoneOf(A);
+    assertThat(zone).hasSizeGreaterThan(1);
+
+    zone.forEach(via -> ask(search, via));
+
+    List<ServerId> surveyors =
+        zone.stream().filter(it -> fleet.server(it).metric("board_surveys_total") > 0).toList();
+    assertThat(surveyors).hasSize(1);
+
+    fleet.pause(surveyors.get(0));
+    for (ServerId via : zone.stream().filter(it -> !surveyors.contains(it)).toList()) {
+      Submission once = fleet.planner("ines").withAttempts(1).send(search, via);
+      fleet.runUntil(once::isAnswered);
+
+      assertThat(((CatalogAnswer.Matches) once.lastAnswer()).matches()).hasSize(1);
+    }
   }
 
   @ParameterizedTest

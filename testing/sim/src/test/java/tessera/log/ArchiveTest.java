@@ -15,6 +15,7 @@ import tessera.archive.ArchiveSettings;
 import tessera.archive.EntryPage;
 import tessera.archive.Retention;
 import tessera.log.ArchiveFixture.Owner;
+import tessera.sim.world.SimulatedArchive;
 
 /** Tests the archive together with the log that protects its newest entries. */
 final class ArchiveTest {
@@ -50,6 +51,19 @@ final class ArchiveTest {
       owner.assertHoldsAllFrom(1);
     }
     assertThat(model.folder.names()).hasSizeLessThan(25);
+  }
+
+  @Test
+  void theNewestPackIsReadFromMemory() {
+    var model = new ArchiveFixture(1, 1);
+    model.owners.get(0).append(3, 200);
+    model.awaitUpkeep();
+    assertThat(model.folder.names()).hasSize(1);
+    model.owners.get(0).append(3, 200);
+
+    model.folder.setReadErrors(SimulatedArchive.ReadErrors.ALL);
+
+    model.owners.get(0).assertHoldsAllFrom(1);
   }
 
   @Test

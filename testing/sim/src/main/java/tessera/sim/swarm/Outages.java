@@ -48,7 +48,7 @@ final class Outages {
     }
   }
 
-  private static boolean hasStandIns(SimulatedFleet fleet) {
+  static boolean hasStandIns(SimulatedFleet fleet) {
     return fleet.servers().stream()
         .filter(SimulatedServer::isUp)
         .flatMap(server -> server.directory().boards().stream())

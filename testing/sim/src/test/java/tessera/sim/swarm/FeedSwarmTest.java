@@ -37,6 +37,11 @@ class FeedSwarmTest {
   private static final int SEEDS = Integer.getInteger("feed.seeds", 100);
   private static final long FIRST_SEED = Long.getLong("feed.first", 1);
 
+  /** From this seed on, servers and zones stay away until their boards take stand-ins. */
+  private static final long FIRST_WITH_OUTAGES = 1_000_000;
+
+  private static final String BESIDE_STAND_INS = "pages beside stand-ins";
+
   private final Map<String, Integer> seen = new ConcurrentSkipListMap<>();
 
   @Test
@@ -47,6 +52,17 @@ class FeedSwarmTest {
 
     System.out.println("events in " + SEEDS + " seeds: " + seen);
     assertThat(seen).containsKeys("CREATED", "JUMP", "DELETED", "UNDELETED", "PURGED", "EDIT");
+  }
+
+  @Test
+  void theyDoSoWhileBoardsTakeStandIns() {
+    long first = FIRST_WITH_OUTAGES + FIRST_SEED;
+    LongStream seeds = LongStream.range(first, first + SEEDS / 4).parallel();
+
+    assertThat(failures(seeds, page -> page).toList()).isEmpty();
+
+    System.out.println("events in " + SEEDS / 4 + " seeds: " + seen);
+    assertThat(seen).containsKeys("EDIT", BESIDE_STAND_INS);
   }
 
   @Test
@@ -105,6 +121,7 @@ class FeedSwarmTest {
         drawn = Swarm.draw(random).withMoves(random);
       } while (!Collections.disjoint(drawn.faults(), Fault.TAMPERING));
       drawn = seed % 3 == 0 ? drawn : drawn.withOrders(random);
+      drawn = seed < FIRST_WITH_OUTAGES ? drawn : drawn.withOutages(random);
       return seed % 7 < 3 ? drawn.withLanes(random) : drawn;
     }
 
@@ -127,6 +144,7 @@ class FeedSwarmTest {
       workload.stop();
       isOver = true;
       nemesis.finishOrders();
+      Outages.awaitReturns(fleet);
       fleet.runFor(Duration.ofSeconds(6));
       fleet.boards().forEach(this::bringBackForGood);
       fleet.settle(workload::complaint);
@@ -167,6 +185,9 @@ class FeedSwarmTest {
                     && !isOver
                     && !random.oneIn(6)) {
                   consumer.store(bug.apply(page));
+                  if (Outages.hasStandIns(fleet)) {
+                    seen.merge(BESIDE_STAND_INS, 1, Integer::sum);
+                  }
                 }
                 soon(() -> poll(consumer));
               });
