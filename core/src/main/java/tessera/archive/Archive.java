@@ -337,10 +337,12 @@ public final class Archive {
         buffered.put(entry.ordinal(), entry);
       }
     }
-    long lastUnbuffered = buffered.isEmpty() ? last : buffered.firstKey() - 1;
-    List<Entry> recent = written.entriesOf(stream, WriteBuffer.START, page.last(), lastUnbuffered);
-    if (recent.size() == lastUnbuffered - page.last()) {
-      recent.forEach(entry -> buffered.put(entry.ordinal(), entry));
+    if (page.maySkipNewestPack()) {
+      long through = buffered.isEmpty() ? last : buffered.firstKey() - 1;
+      List<Entry> recent = written.entriesOf(stream, WriteBuffer.START, page.last(), through);
+      if (recent.size() == through - page.last()) {
+        recent.forEach(entry -> buffered.put(entry.ordinal(), entry));
+      }
     }
     long lastPacked = buffered.isEmpty() ? last : buffered.firstKey() - 1;
     var rest = new EntryPage(lastPacked, last, page.maxBytes());

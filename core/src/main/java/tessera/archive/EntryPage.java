@@ -10,12 +10,25 @@ public final class EntryPage {
   private final long end;
   private final int maxBytes;
   private long bytes;
+  private boolean maySkipNewestPack;
 
   /** Makes an empty page for the ordinals above {@code after}, up to and including {@code end}. */
   public EntryPage(long after, long end, int maxBytes) {
     this.after = after;
     this.end = end;
     this.maxBytes = maxBytes;
+  }
+
+  /**
+   * Lets the page take the newest pack's entries from memory, if they are still there. Other pages
+   * do not, since their reads are how a file that was damaged or deleted is soon noticed.
+   */
+  public void allowMemory() {
+    maySkipNewestPack = true;
+  }
+
+  boolean maySkipNewestPack() {
+    return maySkipNewestPack;
   }
 
   /** Takes the entry if it is the next one, and the page is not full. */

@@ -586,6 +586,7 @@ public final class EditHistory {
         new PageRead(
             board, after, (int) Math.min(count, HistoryPage.MAX_EDITS), isPacked, isWanted, done);
     if (yields) {
+      read.page.allowMemory();
       budget().addLast(read);
     } else {
       budget().add(this, read);

@@ -35,6 +35,7 @@ final class ArchiveFixture {
   private final Supplier<SharedRoom> room;
   Archive archive;
   private Metrics metrics;
+  boolean allowsMemory;
 
   ArchiveFixture(long seed, int streams) {
     this(seed, streams, SharedRoom::new);
@@ -166,6 +167,9 @@ final class ArchiveFixture {
     /** Reads a page, and checks that it has the right entries. */
     List<Entry> read(long after, int count) {
       var page = new EntryPage(after, after + count, 4 << 10);
+      if (allowsMemory) {
+        page.allowMemory();
+      }
       boolean[] isRead = {false};
       stream.read(page, () -> isRead[0] = true, () -> fail("the disk can be read"));
       rig.runUntil(() -> isRead[0]);

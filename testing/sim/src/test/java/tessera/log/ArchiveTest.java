@@ -30,7 +30,18 @@ final class ArchiveTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyEntryOutlivesMergesAndPowerLossesAndTheLatestCopyCounts(long seed) {
+    appendRewindAndRestart(new ArchiveFixture(seed, 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void thatAlsoHoldsForReadsFromMemory(long seed) {
     var model = new ArchiveFixture(seed, 6);
+    model.allowsMemory = true;
+    appendRewindAndRestart(model);
+  }
+
+  private static void appendRewindAndRestart(ArchiveFixture model) {
     var random = model.rig.random;
     for (int step = 0; step < 500; step++) {
       Owner owner = model.owners.get(random.nextInt(1 + random.nextInt(6)));
@@ -54,8 +65,9 @@ final class ArchiveTest {
   }
 
   @Test
-  void theNewestPackIsReadFromMemory() {
+  void theNewestPackCanBeReadFromMemory() {
     var model = new ArchiveFixture(1, 1);
+    model.allowsMemory = true;
     model.owners.get(0).append(3, 200);
     model.awaitUpkeep();
     assertThat(model.folder.names()).hasSize(1);
