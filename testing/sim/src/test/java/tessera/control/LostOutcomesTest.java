@@ -27,6 +27,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardRefusals;
+import tessera.sim.fleet.Submission;
 
 /** Tests the answers to edits whose outcomes an accepted loss has taken. */
 final class LostOutcomesTest extends NorthScenario {
@@ -307,6 +308,35 @@ final class LostOutcomesTest extends NorthScenario {
         "%s after %s",
         second,
         first);
+  }
+
+  @Test
+  void aMoveThatIsCommittedWhileItsLateCopyIsCheckedIsNotCalledPartlyLost() {
+    beginWithNorthOn(9, D, E, F);
+    Request late = edit(1, AURORA, "north", "south");
+    fleet.runFor(NOTICED);
+    loseTheMajority();
+    await(() -> north.roster().size() == 3);
+    fleet.runFor(CALM);
+    List<ServerId> members = north.roster();
+    List<ServerId> voters =
+        fleet.serverIds().stream()
+            .filter(it -> fleet.server(it).isUp() && !members.contains(it))
+            .limit(3)
+            .toList();
+    fleet.createBoard("south", voters.toArray(ServerId[]::new));
+    ServerId sequencer = north.sequencer().orElseThrow();
+    ServerId slow = members.get(members.get(0).equals(sequencer) ? 1 : 0);
+    assertThat(((Answer.Invalid) ask(late, slow)).isBeforeLoss()).isTrue();
+    voters.forEach(voter -> fleet.network().delay(slow, voter, Duration.ofMillis(100).toNanos()));
+
+    Submission copy = beginAsking(late, slow);
+    fleet.runFor(Duration.ofMillis(20));
+    Answer again = ask(edit(1, AURORA, "north", "south"), sequencer);
+    fleet.runUntil(copy::isAnswered);
+
+    assertConfirmed(again);
+    assertThat(copy.lastAnswer()).isEqualTo(again);
   }
 
   private Request holdANoteThatTheSurvivorApplies() {
