@@ -1,6 +1,6 @@
 # Servers that lose part of their time
 
-**Decision:** A server sheds its work if it loses 12% of its time to a hypervisor, or if its timers run 8 ms late, provided that this is four times its neighbours' median. Its answers then say so, and clients leave it for all boards. **Status:** holds in the simulator.
+**Decision:** A server sheds its work if it loses 12% of its time to a hypervisor, and four times its neighbours' median, or if it is nearly full and 30 points busier than that median. It then gets no stand-ins, and its boards change their rosters over 8 s. Its answers then say so, and clients leave it for all boards. **Status:** holds in the simulator.
 
 ## The problem
 
@@ -19,3 +19,33 @@ Among 99 servers, one that shared its core with two busy loops lost no time to a
 | and `"slow": true` in the answers | 16 | 46 | 52 |
 
 The flag shortened the first 8 s too, from a p99 of 31 ms to 24. The simulator has few sessions for each board, so its routes learn sooner than a large fleet's do.
+
+## A server that shares its core
+
+These runs are `--scene heal --servers 19 --load 0.8 --slowest-cost 4`, in which one machine is four times slower and a zone is cut off.
+
+| | p99 of quiet boards while the zone is away, ms | longest wait when the stand-ins come |
+| --- | --- | --- |
+| before | 116 to 133 | 2.4 s |
+| slow if its timers usually run 8 ms late | 18 to 20 | 0.8 s |
+| slow if it is 78% busy, and 30 points above the median | 18 to 20 | 1.3 s |
+
+We first took the lateness of timers, which seemed to cover every way of losing time. But a machine that was seven times slower, and full, had timers that were only 2 to 3 ms late. Its turns were short, and its edits waited in the gateway and the kernel. It kept its work, and the zone's loss then cost 3.2 s instead of 1.4 s.
+A server that is reserved for a busy board is exempt, since the next holder of that token would be as busy. The time for which a server stays slow now doubles with each relapse for every cause, and not only for complaints.
+
+## A lost zone beside a limping server
+
+On real machines that cost [41 s](../runs/twenty-four-large-servers.md), and later 12.5 s. The second wait began 18 s after the cut, when the limping server was given 22 stand-ins while its own boards all changed their rosters.
+With `--slowest-cost 7` the simulator showed the same. The server had no tokens, and so looked like the best place for stand-ins. It fetched the logs of 26 boards, and its own boards stayed wedged behind that.
+
+| longest wait once the stand-ins begin | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| neither change | 3.0 s | 1.9 s | |
+| additions that need a slow server are spread over 8 s (`Reconfiguration`) | **11.9 s** | 0.85 s | |
+| a slow server gets no stand-ins if another can take them (`RosterReconciler`) | 1.3 s | | 1.9 s |
+| both | 0.44 s | 0.51 s | 0.58 s |
+
+The directory does not know who is slow. A board's members do, so they send the stand-in elsewhere, as they do when a server lacks memory. That delays its spare member by 5 s, and the spreading by up to 8 s.
+Rations never began in these runs, because the server's input was full datagrams.
+
+**Doubt was not changed.** A board that has voted must wait for its decider, so any decider without a majority puts its partners in doubt. No simulated run showed more than a few such boards, and the cure here is that the limping server's boards keep their majority. A server that is too slow even for a follower's work still holds up the boards that need it, until they have stand-ins.

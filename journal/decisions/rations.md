@@ -18,4 +18,5 @@ After a loss of power among [468 machines](../runs/full-size-again.md), a few sl
 | one that doubles every 100 ms | 20 s |
 
 The fixed ration needed its two conditions because it was so costly: a server that was backlogged once, as after a pause, would have had timeouts twelve times as long for 14 s. One that grows by steps costs a short backlog 10 ms on each link, so it needs neither. It also covers a server that falls behind while it works.
-Halving every 4 s instead of 1.5 s changed nothing.
+With 90 servers and a machine that is 14 times slower, the longest wait was 42 s. Without rations it had not ended after a minute.
+Once the ration is at its longest, such a machine is busy with its real work, in code that is not yet compiled. Halving every 4 s instead of 1.5 s changed nothing.

@@ -10,6 +10,9 @@ abstract class RetryingRequest implements ServerLink.Call {
   /** How long a server may work on one attempt before another server is tried. */
   static final long ATTEMPT_MILLIS = 2_000;
 
+  /** A balancer's server that is silent for less than this may only be collecting garbage. */
+  private static final long REDIAL_MILLIS = 500;
+
   private static final int SETBACKS_BEFORE_UNPINNING = 6;
 
   private static final int FURTHER_OPINIONS = 2;
@@ -111,6 +114,9 @@ abstract class RetryingRequest implements ServerLink.Call {
   public final void onAnswer(ServerLink link, ServerMessage answer) {
     boolean wasResend = isResend;
     isResend = false;
+    if (answer.isSlow) {
+      pool.routingTable.shunIfFew(link.server(), pool.environment.nanos());
+    }
     if (!answer.reason.equals(ServerLink.UNREACHABLE)) {
       silences = 0;
     } else if (answer.status.equals("unknown") && silences++ == 0) {
@@ -126,9 +132,6 @@ abstract class RetryingRequest implements ServerLink.Call {
       onRetrying(answer);
       sendAfterBackoff(answer);
     } else {
-      if (answer.isSlow) {
-        pool.routingTable.shunIfFew(link.server(), pool.environment.nanos());
-      }
       followHint(answer);
       // A refused hello also ends here, and must not end the backoff of connections.
       if (link.wasGreeted()) {
@@ -157,7 +160,7 @@ abstract class RetryingRequest implements ServerLink.Call {
       }
       case ServerLink.UNREACHABLE -> {
         pool.routes.moveOn(board, link.server(), nowNanos);
-        if (link.seemsDead() && failingMillis() > ATTEMPT_MILLIS) {
+        if (link.seemsDead() && failingMillis() > REDIAL_MILLIS) {
           pool.redialIfBalanced(link);
         }
       }

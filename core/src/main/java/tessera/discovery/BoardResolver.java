@@ -292,7 +292,8 @@ public final class BoardResolver {
     ServerId relief = request instanceof Request.Edit ? redirector.targetFor(route) : null;
     if (relief != null) {
       reply.accept(
-          new Reply(RoutingRefusals.catchingUp("this server can't keep up; ask another"), relief));
+          new Reply(
+              RoutingRefusals.catchingUp("this server can't keep up; ask another"), relief, true));
     } else {
       router.submit(route, local, request, deadlineNanos, refusals, reply);
     }

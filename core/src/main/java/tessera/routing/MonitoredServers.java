@@ -129,7 +129,7 @@ public final class MonitoredServers {
     return liveness.isShedding() && !liveness.isLeaving();
   }
 
-  boolean isSlow(ServerId server) {
+  public boolean isSlow(ServerId server) {
     return liveness.isSlow(server);
   }
 

@@ -95,7 +95,7 @@ final class LoadForecast {
       boolean stays = !isLost.test(host);
       work +=
           host.lanes
-              * (stays ? host.busyPercent : new Vitals(host.busyPercent, 0, 0, 0).movablePercent());
+              * (stays ? host.busyPercent : new Vitals(host.busyPercent, 0, 0).movablePercent());
       lanesLeft += stays ? host.lanes : 0;
     }
     return lanesLeft == 0

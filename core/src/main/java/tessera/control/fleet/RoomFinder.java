@@ -41,12 +41,18 @@ final class RoomFinder {
    * or null. A server's report arrives only once it is monitored, and so counts at the next call.
    */
   DirectoryChange.@Nullable Redirect redirect(BoardEntry board, Board replica, MoveNeed need) {
+    return redirect(board, replica, need, unused -> false);
+  }
+
+  /** Works like the other form, and takes the servers that are spared to have no room. */
+  DirectoryChange.@Nullable Redirect redirect(
+      BoardEntry board, Board replica, MoveNeed need, Predicate<ServerId> isSpared) {
     Directory directory = mirror.directory();
     Predicate<ServerId> fits =
         server ->
             server.sameHost(self)
                 ? replica.room().fitsHere(need)
-                : replica.room().fitsOn(server, need);
+                : !isSpared.test(server) && replica.room().fitsOn(server, need);
     List<ServerId> chosen = board.founding() == null ? board.newcomers() : board.involved();
     if (chosen.stream().allMatch(fits) || !directory.mayRedirect(board)) {
       return null;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -242,12 +243,15 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
     task.invitedSinceNanos =
         newcomers.isEmpty() ? Clock.NEVER : Math.min(task.invitedSinceNanos, clock.nanos());
     // A stand-in is a precaution, and so takes none of a server's reserve.
-    MoveNeed need =
-        newcomers.stream().anyMatch(board.standIns()::contains)
-            ? MoveNeed.NONE
-            : needOf(replica.group(), task);
+    boolean isStandIn = newcomers.stream().anyMatch(board.standIns()::contains);
+    MoveNeed need = isStandIn ? MoveNeed.NONE : needOf(replica.group(), task);
+    // A slow server's own boards need all of its time, so it stands in only if no other can.
+    Predicate<ServerId> isSpared =
+        isStandIn && !hasSearchedSince(task.invitedSinceNanos)
+            ? monitoredServers::isSlow
+            : unused -> false;
     // A learner that another member has invited may itself have taken the room that is missing.
-    if (replica.room().reserveRoomOn(newcomers, need)
+    if ((newcomers.stream().noneMatch(isSpared) && replica.room().reserveRoomOn(newcomers, need))
         || newcomers.stream().allMatch(replica.group()::isReadyToJoin)) {
       return next;
     }
@@ -271,7 +275,7 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
     if (isDue || task.nextRedirectNanos == Clock.NEVER) {
       task.nextRedirectNanos = clock.nanos() + RoomFinder.INTERVAL_NANOS;
     }
-    DirectoryChange redirect = isDue ? roomFinder.redirect(board, replica, need) : null;
+    DirectoryChange redirect = isDue ? roomFinder.redirect(board, replica, need, isSpared) : null;
     if (redirect != null) {
       directory.submit(redirect, unused -> {});
     }

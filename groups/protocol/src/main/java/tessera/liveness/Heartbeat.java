@@ -67,7 +67,7 @@ record Heartbeat(
         in.choice(PACES),
         in.flag(),
         in.number(),
-        in.remaining() == 0 ? null : new Vitals(in.int31(), in.int31(), in.int31(), in.int31()),
+        in.remaining() == 0 ? null : new Vitals(in.int31(), in.int31(), in.int31()),
         in.remaining() == 0 ? null : Unreached.read(in));
   }
 
@@ -86,10 +86,7 @@ record Heartbeat(
             .flag(complains)
             .number(headroom);
     if (vitals != null) {
-      out.number(vitals.busyPercent())
-          .number(vitals.diskMillis())
-          .number(vitals.stolenPercent())
-          .number(vitals.delayMillis());
+      out.number(vitals.busyPercent()).number(vitals.diskMillis()).number(vitals.stolenPercent());
       if (unreached != null) {
         unreached.write(out);
       }

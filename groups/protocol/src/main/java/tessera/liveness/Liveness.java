@@ -93,6 +93,11 @@ public interface Liveness {
   /** Sets the load that this server's heartbeats report, which neighbours use to balance work. */
   void announceLoad(long load);
 
+  /** The lowest bit of a load says whether one group with heavy traffic accounts for most of it. */
+  static boolean isReserved(long load) {
+    return load % 2 == 1;
+  }
+
   /**
    * Sets whether this server has many groups to catch up with. It is slow for as long as it does.
    */

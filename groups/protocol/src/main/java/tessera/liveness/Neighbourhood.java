@@ -10,9 +10,6 @@ import tessera.liveness.Liveness.Verdict;
 
 /** Compares this server with its neighbours, which would get the work that it sheds. */
 final class Neighbourhood {
-  /** A disk or a host is bad only if it is this many times worse than the neighbours' median. */
-  private static final int OUTLIER_FACTOR = 4;
-
   private final ServerId self;
   private final Collection<HeartbeatMonitor> neighbours;
   private final List<HeartbeatMonitor> takers;
@@ -53,16 +50,15 @@ final class Neighbourhood {
     return sparePercent > neededPercent;
   }
 
-  /** Returns whether a figure is far higher here than on most other hosts that are alive. */
-  boolean isOutlier(Vitals own, ToIntFunction<Vitals> figure) {
+  /** Returns a figure's median on the other hosts that are alive, or more than any if none is. */
+  int median(ToIntFunction<Vitals> figure) {
     int[] theirs =
         neighbours.stream()
             .filter(it -> it.flapDamper().verdict() == Verdict.ALIVE && !it.server().sameHost(self))
             .mapToInt(it -> figure.applyAsInt(it.vitals()))
             .sorted()
             .toArray();
-    return theirs.length > 0
-        && figure.applyAsInt(own) >= OUTLIER_FACTOR * theirs[theirs.length / 2];
+    return theirs.length == 0 ? Short.MAX_VALUE : theirs[theirs.length / 2];
   }
 
   /** One troubled machine must not outvote the others by the number of its lanes. */

@@ -7,11 +7,10 @@ package tessera.liveness;
  *     processors were nearly full
  * @param diskMillis the mean age of its oldest unfinished write
  * @param stolenPercent the share of the time that a hypervisor withheld from it
- * @param delayMillis how late its timers usually run
  */
-public record Vitals(int busyPercent, int diskMillis, int stolenPercent, int delayMillis) {
+public record Vitals(int busyPercent, int diskMillis, int stolenPercent) {
   /** These are assumed of a server that has not told its own. */
-  public static final Vitals IDLE = new Vitals(0, 0, 0, 0);
+  public static final Vitals IDLE = new Vitals(0, 0, 0);
 
   /**
    * The share of a server's work that goes with its tokens and clients. The rest is that of a

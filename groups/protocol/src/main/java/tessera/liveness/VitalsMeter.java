@@ -17,11 +17,6 @@ final class VitalsMeter {
   /** Writes that each take two ticks may be seen late at only half of them. */
   private static final double LATE_SHARE = 0.4;
 
-  /** The usual delay counts ticks and not time, and caps each, so that one pause hardly shows. */
-  private static final int AVERAGED_TICKS = 30;
-
-  private static final long LONGEST_DELAY_NANOS = MILLISECONDS.toNanos(40);
-
   /**
    * An event loop that shares full processors may seem to have time, since the other threads are
    * what is behind. Batching frees more of a processor than of a loop, so they count for less.
@@ -29,7 +24,6 @@ final class VitalsMeter {
   private static final int PROCESSOR_DISCOUNT = 20;
 
   private long sampledNanos;
-  private double usualDelayNanos;
   private long busyNanosBefore;
   private double busyShare;
   private double writeNanos;
@@ -53,8 +47,6 @@ final class VitalsMeter {
     writeNanos += weight * (Math.min(pendingNanos, LONGEST_SAMPLE_NANOS) - writeNanos);
     // Threads that wait for a processor make writes look late too, and they delay the ticks.
     tickDelayNanos += weight * (Math.min(delayNanos, LONGEST_SAMPLE_NANOS) - tickDelayNanos);
-    usualDelayNanos +=
-        (Math.min(delayNanos, LONGEST_DELAY_NANOS) - usualDelayNanos) / AVERAGED_TICKS;
     boolean isLate = pendingNanos >= LATE_WRITE_NANOS + 4 * tickDelayNanos;
     lateWriteShare += weight * ((isLate ? 1 : 0) - lateWriteShare);
     if (pendingNanos < pendingNanosBefore + elapsedNanos) {
@@ -67,13 +59,17 @@ final class VitalsMeter {
         new Vitals(
             (int) Math.max(Math.round(100 * busyShare), processorPercent - PROCESSOR_DISCOUNT),
             (int) Math.min(MAX_DISK_MILLIS, writeNanos / 1e6),
-            stolenPercent,
-            (int) (usualDelayNanos / 1e6));
+            stolenPercent);
   }
 
   void setProcessors(int busyPercent, int stolenPercent) {
     this.processorPercent = busyPercent;
     this.stolenPercent = stolenPercent;
+  }
+
+  /** Whether the event loop itself has much to do, and not only some other thread or program. */
+  boolean isLoopBusy() {
+    return busyShare >= 0.5;
   }
 
   /** Whether writes do end, but were late for much of the last second. */

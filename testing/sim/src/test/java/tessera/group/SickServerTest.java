@@ -122,10 +122,7 @@ final class SickServerTest extends GroupScenario {
     keepBacklogged(E, ofSeconds(3));
     assertThat(fleet.server(E).metric("datagrams_sent_total") - sent).isLessThan(30);
     confirmVia(D);
-    for (int i = 0; i < 120; i++) {
-      fleet.server(E).stack().links().setBacklogged(false);
-      fleet.runFor(ofMillis(100));
-    }
+    fleet.runFor(ofSeconds(12));
     assertThat(fleet.server(D).metric("suspicions_total")).isEqualTo(suspicions);
     assertThat(timeOf(() -> confirmVia(D))).isLessThan(ofMillis(50));
 
@@ -136,10 +133,8 @@ final class SickServerTest extends GroupScenario {
   }
 
   private void keepBacklogged(ServerId server, Duration duration) {
-    for (int i = 0; i < duration.dividedBy(GAP); i++) {
-      fleet.server(server).stack().links().setBacklogged(true);
-      fleet.runFor(GAP);
-    }
+    fleet.server(server).backlogFor(duration.toNanos());
+    fleet.runFor(duration);
   }
 
   @Test

@@ -142,7 +142,7 @@ public final class SequencerBalancer {
 
   /** Whether that server last reported that it is reserved for a group with heavy traffic. */
   private boolean isReserved(ServerId server) {
-    return liveness.load(server) % 2 == 1;
+    return Liveness.isReserved(liveness.load(server));
   }
 
   /** Whether this server keeps the tokens that it could return, to relieve a reserved one. */

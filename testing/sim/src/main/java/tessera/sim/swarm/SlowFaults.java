@@ -24,7 +24,11 @@ final class SlowFaults {
   }
 
   static void narrowLink(FaultContext context, SimulatedServer victim) {
-    context.network().narrow(victim.id(), context.random.scaled(20_000, 1_000_000));
+    long bytesPerSecond = context.random.scaled(20_000, 1_000_000);
+    context.network().narrow(victim.id(), bytesPerSecond);
+    if (bytesPerSecond % 2 == 0) {
+      victim.backlogFor(bytesPerSecond % 3_000 * MILLIS);
+    }
     for (ServerId other : context.others(victim)) {
       context.later(
           OUTAGES * context.outage(), () -> context.network().repairOneWay(other, victim.id()));

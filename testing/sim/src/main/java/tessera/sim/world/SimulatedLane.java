@@ -261,6 +261,7 @@ final class SimulatedLane {
       datagramsWait = false;
       drain(inbox);
       batching.onTurn(0, 0, 0, node.stack().clock().nanos());
+      node.stack().links().setBacklogged(server.isBacklogged());
       node.stack().links().setGap(batching.linkGapNanos());
       long wantedNanos = node.stack().endTurn();
       timerNanos = wantedNanos == Clock.NEVER ? Clock.NEVER : startNanos + wantedNanos;

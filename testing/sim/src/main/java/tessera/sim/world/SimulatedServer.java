@@ -58,6 +58,7 @@ public final class SimulatedServer {
   private int incarnations;
   private long replayNanos;
   private long clockOffsetMillis;
+  private long backloggedUntilNanos;
   private boolean diskStalled;
   private boolean staysBooted;
   private boolean hasHadRival;
@@ -443,6 +444,15 @@ public final class SimulatedServer {
     world.fault("give lane " + lane + " of " + id() + " " + kind + " disk");
     fault.accept(folder.disk(lane));
     world.tell(observer -> observer.onDiskSpoiled(id().withLane(lane)));
+  }
+
+  /** Has its lanes take their sockets for backlogged until then, so that they ask for rations. */
+  public void backlogFor(long nanos) {
+    backloggedUntilNanos = world.nanos() + nanos;
+  }
+
+  boolean isBacklogged() {
+    return world.nanos() < backloggedUntilNanos;
   }
 
   public long wallMillis() {

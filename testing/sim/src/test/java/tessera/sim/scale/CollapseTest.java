@@ -107,6 +107,18 @@ class CollapseTest {
   }
 
   @Test
+  void standInsForALostZoneDoNotSinkALimpingServer() {
+    List<Sample> samples =
+        run(
+            "--scene heal --servers 19 --pipelined --load 0.8 --slowest-cost 7"
+                + " --fault-seconds 28 --seconds 0 --every 4");
+
+    List<Sample> afterFailover = samples.subList(2, samples.size());
+    assertThat(afterFailover).anyMatch(sample -> sample.machines().views() > 1_000);
+    assertThat(afterFailover).allMatch(sample -> sample.longestMillis() < 1_000);
+  }
+
+  @Test
   void theBacklogOfAPowerLossClearsWhileTheLoadGoesOn() {
     List<Sample> samples =
         run("--scene power --servers 9 --pipelined --load 0.4 --fault-seconds 10 --seconds 25");
