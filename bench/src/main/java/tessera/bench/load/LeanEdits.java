@@ -11,7 +11,8 @@ import tessera.client.Outcome;
 /**
  * Numbers the edits of a {@link LeanPlanner}. As in the library, an ordered edit of one board is
  * sent early, and names its predecessor in {@code follows}. It waits for its turn if either of them
- * is a move, or if the predecessor is in trouble.
+ * is a move, or if the predecessor is in trouble. When an edit must be resent, the early attempts
+ * behind it are given up, and are made again without a backoff of their own.
  */
 final class LeanEdits {
   private final LeanPlanner planner;
@@ -78,6 +79,7 @@ final class LeanEdits {
     long n;
     long atMillis;
     long follows;
+    boolean isStarted;
 
     /** Handles an answer that came before the predecessor's outcome. */
     @Nullable Runnable earlyAnswer;
@@ -90,8 +92,11 @@ final class LeanEdits {
     }
 
     void start() {
-      waiting.removeLastOccurrence(this);
-      takeNumber();
+      if (n == 0) {
+        waiting.remove(this);
+        takeNumber();
+      }
+      isStarted = true;
       send();
     }
 
@@ -106,8 +111,8 @@ final class LeanEdits {
     /** Returns the successor, if it is waiting and may be sent now. */
     private @Nullable Submission follower() {
       Submission next = successors[0];
-      boolean mayLead = n != 0 && parts.size() == 1 && earlyAnswer == null && !hadSetback();
-      boolean mayFollow = next != null && next.n == 0 && next.parts.size() == 1;
+      boolean mayLead = isStarted && parts.size() == 1 && earlyAnswer == null && !hadSetback();
+      boolean mayFollow = next != null && !next.isStarted && next.parts.size() == 1;
       return mayLead && mayFollow && planner.client.maySendEarly ? next : null;
     }
 
@@ -142,6 +147,25 @@ final class LeanEdits {
     }
 
     @Override
+    void onLost() {
+      if (predecessors == 0) {
+        super.onLost();
+      } else {
+        earlyAnswer = this::onLost;
+      }
+    }
+
+    @Override
+    void sendAfterBackoff(long leastMillis) {
+      for (var next = successors[0]; next != null && next.isStarted; next = next.successors[0]) {
+        next.isStarted = false;
+        next.earlyAnswer = null;
+        next.withdraw();
+      }
+      super.sendAfterBackoff(leastMillis);
+    }
+
+    @Override
     void onOutcome(LeanLink link, LeanMessage answer) {
       numbered.remove(this);
       if (answer.status.equals("confirmed")) {
@@ -167,7 +191,7 @@ final class LeanEdits {
     }
 
     private void onTurn() {
-      if (n == 0) {
+      if (!isStarted) {
         start();
         startFollowers();
       } else if (earlyAnswer != null) {

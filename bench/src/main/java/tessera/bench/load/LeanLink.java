@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.bench.wire.JsonReader;
 
 /** One connection of a {@link LeanPlanner}, with its requests and its watches. */
@@ -14,12 +15,20 @@ final class LeanLink extends LeanSocket {
   /** A request. Each time that it is submitted, it is either answered or lost. */
   abstract static class Call {
     private long ref;
+    private @Nullable LeanLink link;
 
     abstract String toJson(long ref, long serverMillis);
 
     abstract void onAnswer(LeanLink link, LeanMessage answer);
 
     abstract void onLost();
+
+    /** Gives up the attempt that is under way, whose answer is then ignored. */
+    final void withdraw() {
+      if (link != null) {
+        link.calls.remove(this);
+      }
+    }
   }
 
   final int server;
@@ -40,6 +49,7 @@ final class LeanLink extends LeanSocket {
 
   void submit(Call call) {
     call.ref = ++lastRef;
+    call.link = this;
     calls.add(call);
     if (greeted) {
       transmit(call);
@@ -123,7 +133,9 @@ final class LeanLink extends LeanSocket {
 
   @Override
   void onLost() {
-    calls.forEach(Call::onLost);
+    while (!calls.isEmpty()) {
+      calls.remove().onLost(); // It may withdraw others.
+    }
     watches.forEach(Call::onLost);
   }
 }

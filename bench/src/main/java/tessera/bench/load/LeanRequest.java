@@ -45,13 +45,13 @@ abstract class LeanRequest extends LeanLink.Call {
   }
 
   @Override
-  final void onLost() {
+  void onLost() {
     planner.client.resends.increment();
     sendAfterBackoff(0);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Timers always fire.
-  final void sendAfterBackoff(long leastMillis) {
+  void sendAfterBackoff(long leastMillis) {
     if (backoff == null) {
       backoff = new Backoff();
     }

@@ -25,11 +25,11 @@ import tessera.bench.wire.WebSocketFrames;
  * connections, each object of a Netty channel and its pipeline is a cache miss for every message.
  */
 abstract class LeanSocket implements EpollIoHandle, WebSocketFrames.Reader {
-  /** Direct buffers that all sockets of one event loop share. They are empty between calls. */
-  record Buffers(ByteBuf in, ByteBuf out) {
-    Buffers() {
-      this(Unpooled.directBuffer(1 << 16), Unpooled.directBuffer(1 << 16));
-    }
+  /** Buffers that all sockets of one event loop share. They are empty between calls. */
+  static final class Buffers {
+    private final ByteBuf in = Unpooled.directBuffer(1 << 16);
+    private final ByteBuf out = Unpooled.directBuffer(1 << 16);
+    private final byte[] frames = new byte[in.capacity()];
   }
 
   private final Socket socket = Socket.newSocketStream();
@@ -108,7 +108,7 @@ abstract class LeanSocket implements EpollIoHandle, WebSocketFrames.Reader {
       if (count < 0) {
         throw new EOFException();
       }
-      frames.onBytes(in.setIndex(0, count));
+      frames.onBytes(in.setIndex(0, count), buffers.frames);
     } catch (IOException | IllegalStateException | IllegalArgumentException brokenOrGarbled) {
       close();
       onLost();

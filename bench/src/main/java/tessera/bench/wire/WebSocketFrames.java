@@ -89,16 +89,19 @@ public final class WebSocketFrames {
     out.writeInt(mask).writeBytes(payload);
   }
 
-  public void onBytes(ByteBuf arrived) {
+  /** Allocates nothing for whole frames that fit the scratch array, which it does not keep. */
+  public void onBytes(ByteBuf arrived, byte[] scratch) {
     int end = heldBytes + arrived.readableBytes();
-    byte[] bytes = end <= held.length ? held : Arrays.copyOf(held, Math.max(end, 2 * heldBytes));
+    byte[] room = heldBytes == 0 ? scratch : held;
+    byte[] bytes = end <= room.length ? room : Arrays.copyOf(held, Math.max(end, 2 * heldBytes));
     arrived.readBytes(bytes, heldBytes, end - heldBytes);
     int at = key == null ? 0 : readHandshake(key, bytes, end);
     for (int next; key == null && (next = readFrame(bytes, at, end)) > at; ) {
       at = next;
     }
     heldBytes = end - at;
-    held = heldBytes == 0 ? NOTHING : at == 0 ? bytes : Arrays.copyOfRange(bytes, at, end);
+    boolean mayKeep = at == 0 && bytes != scratch;
+    held = heldBytes == 0 ? NOTHING : mayKeep ? bytes : Arrays.copyOfRange(bytes, at, end);
   }
 
   /** Like {@link #readFrame}, returns how far it got. */

@@ -125,6 +125,25 @@ final class LeanPlannerTest implements OrderChecker.Listener {
   }
 
   @Test
+  void editsThatWereRefusedBehindAnotherAreSentAgainTogether() throws InterruptedException {
+    edit(south);
+    requests.take();
+    edit(north);
+    edit(north);
+    edit(north);
+    Request first = requests.take();
+    // A planner that heeded these would wait for longer than the test may take.
+    requests.take().answer("'status':'refused','reason':'overloaded','retryAfterMs':600000");
+    requests.take().answer("'status':'refused','reason':'overloaded','retryAfterMs':600000");
+    first.answer("'status':'refused','reason':'overloaded','retryAfterMs':20");
+    requests.take().answer("'status':'confirmed','seqs':{'north':2}");
+
+    assertThat(Stream.of(requests.take(), requests.take()))
+        .map(request -> request.number("n") + " after " + request.number("follows"))
+        .containsExactly("3 after 0", "4 after 3");
+  }
+
+  @Test
   void anEditThatOverfillsTheSocketArrivesWholeAndItsRejectionIsReported()
       throws InterruptedException {
     var outcome = edit(wordy);

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ final class WebSocketFramesTest implements WebSocketFrames.Reader {
 
   private final List<String> heard = new ArrayList<>();
   private final WebSocketFrames frames = new WebSocketFrames(this);
+  private final byte[] scratch = new byte[4_096];
 
   @ParameterizedTest
   @ValueSource(ints = {1, 7, 4_096, 1 << 20})
@@ -39,7 +41,8 @@ final class WebSocketFramesTest implements WebSocketFrames.Reader {
 
     ByteBuf stream = fromServer(sent.toArray());
     while (stream.isReadable()) {
-      frames.onBytes(stream.readSlice(Math.min(chunk, stream.readableBytes())));
+      frames.onBytes(stream.readSlice(Math.min(chunk, stream.readableBytes())), scratch);
+      Arrays.fill(scratch, (byte) 0); // Other sockets use it meanwhile.
     }
 
     assertThat(heard)
@@ -63,13 +66,14 @@ final class WebSocketFramesTest implements WebSocketFrames.Reader {
 
   @Test
   void endsAtACloseAndAtARefusedHandshake() {
-    assertThatThrownBy(() -> frames.onBytes(fromServer(new CloseWebSocketFrame())))
+    assertThatThrownBy(() -> frames.onBytes(fromServer(new CloseWebSocketFrame()), scratch))
         .hasMessageContaining("closed");
 
     var refused = new WebSocketFrames(this);
     refused.upgrade("host:1", "/");
     assertThatThrownBy(
-            () -> refused.onBytes(Unpooled.copiedBuffer("HTTP/1.1 503 Busy\r\n\r\n", UTF_8)))
+            () ->
+                refused.onBytes(Unpooled.copiedBuffer("HTTP/1.1 503 Busy\r\n\r\n", UTF_8), scratch))
         .hasMessageContaining("503");
   }
 
