@@ -52,6 +52,9 @@ final class Run {
   /** Beside pinned servers the generator's cores would otherwise be idle, so it uses more. */
   private static final double EDITS_PER_PINNED_THREAD = 7_500;
 
+  /** A thread is full at about 24,000. Above this, none of the generator's cores can be spared. */
+  private static final double MOST_EDITS_PER_THREAD = 20_000;
+
   /**
    * A stepped run stops at a step that ends with more than this many seconds' worth of edits
    * unconfirmed.
@@ -178,10 +181,9 @@ final class Run {
    */
   private List<Layout> share(Layout layout, RateSchedule pace) {
     double rate = Math.rint(layout.rate() * pace.highestFactor());
-    int most =
-        Math.min(
-            LocalCluster.CORES / 2,
-            cluster == null ? LocalCluster.CORES : cluster.generatorCores() - 1);
+    int cores = cluster == null ? LocalCluster.CORES : cluster.generatorCores();
+    boolean sparesCore = cluster != null && rate <= (cores - 1) * MOST_EDITS_PER_THREAD;
+    int most = Math.min(LocalCluster.CORES / 2, sparesCore ? cores - 1 : cores);
     double each = workload.count("coresEach") > 1 ? EDITS_PER_PINNED_THREAD : EDITS_PER_THREAD;
     int usual = Math.min((int) Math.ceil(rate / each), most);
     int threads = options.threads != null ? options.threads : usual;
