@@ -16,7 +16,9 @@ After a loss of power among [468 machines](../runs/full-size-again.md), a few sl
 | [a fixed ration](../experiments/patches/rations-and-time-share.diff) of 1 s for 8 s, only while the server catches up and most neighbours are not busy | 20 s |
 | a ration that doubles every 300 ms | 21 s |
 | one that doubles every 100 ms | 20 s |
+| every 300 ms, and the server's refusals make clients leave it for all boards (five seeds) | 16.5 to 19.0 s |
+| the same, every 150 ms, which was chosen | 16.8 to 18.5 s, with half as many edits left 15 s after the power's return |
 
 The fixed ration needed its two conditions because it was so costly: a server that was backlogged once, as after a pause, would have had timeouts twelve times as long for 14 s. One that grows by steps costs a short backlog 10 ms on each link, so it needs neither. It also covers a server that falls behind while it works.
-With 90 servers and a machine that is 14 times slower, the longest wait was 42 s. Without rations it had not ended after a minute.
+With 90 servers and a machine that is 14 times slower, the longest wait was 42 s, before the last two changes. Without rations it had not ended after a minute.
 Once the ration is at its longest, such a machine is busy with its real work, in code that is not yet compiled. Halving every 4 s instead of 1.5 s changed nothing.

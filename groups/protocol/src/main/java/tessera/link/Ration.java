@@ -23,7 +23,7 @@ final class Ration {
   /** A peer that learns late of a change may keep to a longer ration than this end does. */
   static final int SLACK_FACTOR = 4;
 
-  private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(300);
+  private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(150);
   private static final long HALVING_NANOS = MILLISECONDS.toNanos(1_500);
 
   /** Fewer datagrams would save little if they are this full already. */

@@ -15,9 +15,6 @@ import tessera.sim.world.ScenarioSeed;
  */
 class CollapseTest {
   @Test
-  @ExpectedToFail(
-      value = "on rations it needs another three seconds",
-      withExceptions = AssertionError.class)
   void aMachineThatCannotReadAllItsDatagramsRejoinsBeforeItsCodeIsWarm() {
     List<Sample> samples =
         run(
