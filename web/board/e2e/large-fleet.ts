@@ -9,7 +9,7 @@ const SLOW = 517;
 /**
  * A synthetic report of 800 servers, of which one rack is down, two are draining and one is slow.
  */
-function report(poll: number): FleetStatus {
+export function report(poll: number): FleetStatus {
   const noise = (seed: number) => Math.abs(Math.sin(seed * 12.9898) * 43_758.5453) % 1;
   const servers = Array.from({ length: 800 }, (_, i): ServerStatus => {
     const vitals = {

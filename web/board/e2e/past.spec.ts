@@ -34,6 +34,24 @@ test("a past plan is shown, and is put back only as it was previewed", async ({ 
   await expect(ada.ship("Petrel")).toBeVisible();
 });
 
+test("a past plan steps from edit to edit, and says what each did", async ({ open }) => {
+  const board = await createQuay("stepping");
+  await edit(board, [{ op: "amend", id: "a", set: { berth: "B3" } }], "ben");
+  await edit(board, [{ op: "cancel", id: "p" }], "ben");
+  const ada = await open("ada", [board]);
+
+  await ada.button("See the plan after edit 2").click();
+  await expect(dialogOf(ada)).toContainText(/After edit 2, .*: Ben moved Aurora/);
+  await ada.button("Before this edit").click();
+  await expect(shipIn(ada, "Aurora, berth B1")).toBeVisible();
+  await ada.button("After the next edit").click();
+  await expect(shipIn(ada, "Aurora, berth B3")).toBeVisible();
+  await ada.button("After the next edit").click();
+
+  await expect(dialogOf(ada)).toContainText("Ben cancelled Petrel");
+  await expect(ada.button("After the next edit")).toBeDisabled();
+});
+
 test("a call says who changed it, and has a history of its own", async ({ open }) => {
   const board = await createQuay("one-ship");
   await edit(board, [{ op: "amend", id: "a", set: { note: "Late" } }], "ben");
@@ -93,8 +111,10 @@ test("an exported table comes back with its changes, or with its mistake's row",
   const csv = await readFile(await (await download).path(), "utf8");
   await upload(csv.replace("B2", "B9"));
   await expect(dialogOf(ada).getByRole("alert")).toContainText("row 3: the board has no berth");
-  await ada.page.keyboard.press("Escape");
-  await ada.button(TOOLS).click();
+  await ada.button("Back").click();
+  await upload(csv.replace(/^p,.*/m, ""));
+  await expect(dialogOf(ada)).toContainText("1 call would be cancelled.");
+  await ada.button("Back").click();
   await upload(csv.replace("B2", "B3"));
   await expect(shipIn(ada, "Petrel, berth B3")).toBeVisible();
   await expect(changesOf(ada)).toHaveCount(1);

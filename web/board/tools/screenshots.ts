@@ -1,7 +1,8 @@
 /** Saves every state of the page, light and dark, in `screenshots/` for manual review. */
 
 import { expect, type Page } from "@playwright/test";
-import { control, disturb, read, SERVERS, tokenOf, urlOf } from "../e2e/cluster.ts";
+import type { Call } from "@tessera/client/berth-plan";
+import { control, disturb, edit, read, SERVERS, tokenOf, urlOf } from "../e2e/cluster.ts";
 import { largeFleet } from "../e2e/large-fleet.ts";
 import { test } from "../e2e/planner.ts";
 import { SocketProxy } from "../e2e/socket-proxy.ts";
@@ -171,4 +172,49 @@ test("800 servers", async ({ open }) => {
   await shoot(page, "fleet-800");
   await page.getByRole("button", { name: "p99" }).click();
   await shoot(page, "fleet-800-p99");
+});
+
+test("the past and the catalog", async ({ open }) => {
+  const [first, second] = Object.values((await read(NORTH)).state.calls).filter(
+    (call) => call.vessel && call.start > Date.now() / 1000,
+  ) as [Call, Call];
+  const { seq } = await read(NORTH);
+  await edit(
+    NORTH,
+    [{ op: "amend", id: first.id, set: { note: "Pilot at 6", cranes: [] } }],
+    "ben",
+  );
+  await edit(NORTH, [{ op: "cancel", id: second.id }], "ben");
+  const admin = await open("admin", [NORTH]);
+  const { page } = admin;
+  const dialog = page.getByRole("dialog");
+
+  await admin.button(`See the plan after edit ${seq}`).click();
+  await expect(admin.button("Put back…")).toBeVisible();
+  await shoot(page, "past-plan");
+  await admin.button("Put back…").click();
+  await expect(admin.button("Put back")).toBeVisible();
+  await shoot(page, "put-back");
+  await page.keyboard.press("Escape");
+  await admin.button("Past plans, import, export and copies").click();
+  await shoot(page, "plan-tools");
+  await dialog
+    .getByLabel("Import a CSV file")
+    .setInputFiles({ name: "week.csv", mimeType: "text/csv", buffer: Buffer.from("id,berth\n") });
+  await expect(dialog.getByRole("alert")).toBeVisible();
+  await shoot(page, "import-refused");
+  await page.keyboard.press("Escape");
+  await admin.button("Find a vessel").click();
+  await page.keyboard.type(second.vessel.slice(0, 4));
+  await expect(dialog).toContainText("on other boards");
+  await shoot(page, "find-anywhere");
+  await page.keyboard.press("Escape");
+  await admin.button("Labels and deletion").click();
+  await admin.button("Delete the board…").click();
+  await shoot(page, "deleting");
+  await admin.button("Delete Rotterdam North").click();
+  await expect(admin.button("Bring it back")).toBeVisible();
+  await shoot(page, "deleted");
+  await admin.button("Bring it back").click();
+  await expect(admin.pane().getByLabel("Connection")).toHaveText("Live");
 });

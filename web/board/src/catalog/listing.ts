@@ -7,17 +7,28 @@ const PAUSE_MS = 10_000;
 const PAGE = 10_000;
 const NONE: ReadonlyMap<string, ListedBoard> = new Map();
 
+async function* allBoards(client: Client, limit: number): AsyncGenerator<ListedBoard> {
+  let after: string | undefined;
+  do {
+    const page = await client.boards({ deleted: true, limit, after });
+    yield* page.boards;
+    after = page.next;
+  } while (after !== undefined);
+}
+
+export async function firstPlan(client: Client): Promise<string | undefined> {
+  for await (const it of allBoards(client, PAGE / 20)) {
+    if (it.app === "berth-plan" && !it.deleted) return it.board;
+  }
+  return undefined;
+}
+
 /** Only the boards that have something to show beside their names are kept. */
 async function markedBoards(client: Client): Promise<ReadonlyMap<string, ListedBoard>> {
   const marked = new Map<string, ListedBoard>();
-  let after: string | undefined;
-  do {
-    const page = await client.boards({ deleted: true, limit: PAGE, after });
-    for (const it of page.boards) {
-      if (it.deleted || Object.keys(it.labels).length > 0) marked.set(it.board, it);
-    }
-    after = page.next;
-  } while (after !== undefined);
+  for await (const it of allBoards(client, PAGE)) {
+    if (it.deleted || Object.keys(it.labels).length > 0) marked.set(it.board, it);
+  }
   return marked;
 }
 

@@ -1,6 +1,7 @@
 /** What lies around and behind the calls: the time axis, the lanes and their names. */
 
-import { memo } from "react";
+import type { Quay } from "@tessera/client/berth-plan";
+import { memo, useMemo } from "react";
 import {
   CRANE_HEIGHT,
   HEADING_HEIGHT,
@@ -9,6 +10,7 @@ import {
   type Viewport,
   xOf,
 } from "./geometry.ts";
+import { pxOf } from "./text.ts";
 import { DAY, type Zone } from "./time.ts";
 
 export const AXIS_HEIGHT = 48;
@@ -118,6 +120,18 @@ export const Grid = memo(function Grid({
     </g>
   );
 });
+
+const GUTTER_PX = { least: 76, most: 170, padding: 24 };
+
+/** Makes room for the longest name, as far as the chart can spare it. */
+export function useGutterWidth({ berths, cranes }: Quay, chartWidth: number): number {
+  const longest = useMemo(
+    () => Math.max(...berths.map((it) => pxOf(it, 13)), ...cranes.map((it) => pxOf(it, 11))),
+    [berths, cranes],
+  );
+  const wanted = Math.min(longest + GUTTER_PX.padding, GUTTER_PX.most, chartWidth / 4);
+  return Math.ceil(Math.max(GUTTER_PX.least, wanted));
+}
 
 interface GutterProps {
   readonly lanes: Lanes;

@@ -9,7 +9,7 @@ import type { PlanBoard } from "../plan/moves.ts";
 import type { Rejection } from "../plan/outcomes.ts";
 import { titleOf } from "../shell/directory.ts";
 import { useNow, useSize, useThrottled } from "../shell/hooks.ts";
-import { AXIS_HEIGHT, Axis, Grid, Gutter } from "./Backdrop.tsx";
+import { AXIS_HEIGHT, Axis, Grid, Gutter, useGutterWidth } from "./Backdrop.tsx";
 import { Calls, elementIdOf, Hull, type Mark, type Rebound } from "./Calls.tsx";
 import {
   CRANE_HEIGHT,
@@ -26,8 +26,6 @@ import { Overview } from "./Overview.tsx";
 import { Peers } from "./Peers.tsx";
 import { duration, type Zone, zoneOf } from "./time.ts";
 
-export const GUTTER_WIDTH = 76;
-
 /** One board's berths and cranes against time. */
 export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
   const shown = useView(board);
@@ -36,7 +34,8 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
   const frame = useRef<HTMLDivElement>(null);
   const water = useRef<HTMLDivElement>(null);
   const size = useSize(frame);
-  const width = Math.max(0, size.width - GUTTER_WIDTH);
+  const gutter = useGutterWidth(plan, size.width);
+  const width = Math.max(0, size.width - gutter);
   const lanes = useMemo(
     () => new Lanes(plan.berths, plan.cranes, size.height - AXIS_HEIGHT),
     [plan.berths, plan.cranes, size.height],
@@ -69,7 +68,7 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
         tabIndex={0}
         aria-label={`Berth chart of ${titleOf(board.id)}`}
         aria-activedescendant={isDrawn ? elementIdOf(board.id, chosen.id) : undefined}
-        style={{ gridTemplateColumns: `${GUTTER_WIDTH}px 1fr` }}
+        style={{ gridTemplateColumns: `${gutter}px 1fr` }}
         onKeyDown={(event) => onChartKey(event, board, editor) && event.preventDefault()}
       >
         <div className="corner">
@@ -121,7 +120,7 @@ export function Chart({ board, editor }: { board: PlanBoard; editor: Editor }) {
           )}
         </div>
       </div>
-      <div className="overview-row" style={{ gridTemplateColumns: `${GUTTER_WIDTH}px 1fr` }}>
+      <div className="overview-row" style={{ gridTemplateColumns: `${gutter}px 1fr` }}>
         <span>Quay use</span>
         <Overview plan={overviewed} view={view} width={width} now={now} onView={editor.setView} />
       </div>

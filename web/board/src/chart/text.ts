@@ -17,6 +17,10 @@ function widthOf(letter: string): number {
   return width;
 }
 
+export function pxOf(text: string, fontPx: number): number {
+  return fontPx * [...text].reduce((ems, letter) => ems + widthOf(letter), 0);
+}
+
 /** As much of `text` as fits in `px`; nothing, if that is too little to read. */
 export function fit(text: string, px: number, fontPx: number): string {
   const room = px / fontPx;

@@ -4,6 +4,7 @@ import { useLatest, usePolled } from "../shell/hooks.ts";
 import type { Route } from "../shell/route.ts";
 import { type Session, servers } from "../shell/session.ts";
 import { EmptyState } from "../shell/widgets.tsx";
+import { Advice } from "./Advice.tsx";
 import { AgePill, useAge } from "./Age.tsx";
 import { BoardCard } from "./BoardCard.tsx";
 import type { DevCluster } from "./dev.ts";
@@ -90,6 +91,7 @@ export function Fleet({ route, session, dev, onSearch }: Props) {
         )}
         <BoardCard id={route.boards[0]} {...{ route, source, pollMs, onSearch }} />
         <Troubles status={status} age={age} route={route} />
+        <Advice status={status} />
         <SlowEdits rows={rows} source={source} route={route} />
         <KeptCopies copies={status.keptCopies} />
         <Changes status={status} />

@@ -34,11 +34,17 @@ export function Troubles(props: { status: FleetStatus; age: Age; route: Route })
     })),
   ];
   const worst = listed.some(({ tone }) => tone === "bad") ? "bad" : "warn";
+  // The fleet's count of boards leaves out the directory, so this one does too.
+  const names = new Set(listed.map(({ board }) => board));
+  const hasDirectory = names.delete(DIRECTORY);
+  const total = [names.size > 0 && whole(names.size), hasDirectory && "the directory"];
   return (
     <section className="card" aria-label="Boards in trouble">
       <header>
         <h2>Boards in trouble</h2>
-        {listed.length > 0 && <span className={`pill ${worst}`}>{whole(listed.length)}</span>}
+        {listed.length > 0 && (
+          <span className={`pill ${worst}`}>{total.filter(Boolean).join(" and ")}</span>
+        )}
       </header>
       {listed.length === 0 && age.overdue ? (
         <p className="quiet">There were none {ago(age)}. A newer report is overdue.</p>
@@ -119,12 +125,18 @@ export function Changes({ status: { changes, moving, repairPaused } }: { status:
       {repairPaused && (
         <p className="notice warn">So many servers are down that none is replaced unasked.</p>
       )}
+      {moving === 0 && changes.length > 0 && (
+        <p className="quiet">
+          These wait. A board moves only while it and the directory have their majorities, and
+          another server can take its replica.
+        </p>
+      )}
       {/* biome-ignore lint/a11y/noNoninteractiveTabindex: the keyboard must be able to scroll it. */}
       <ul className="list" tabIndex={0}>
         {changes.slice(0, MAX_LISTED).map(({ kind, subject, replicasLeft }) => (
           <li key={`${kind} ${subject}`}>
             <span>
-              {DOINGS[kind] ?? kind} <b>{subject}</b>
+              {moving === 0 ? `Waiting to ${kind}` : (DOINGS[kind] ?? kind)} <b>{subject}</b>
             </span>
             <small>{count(replicasLeft, "replica")} to go</small>
           </li>

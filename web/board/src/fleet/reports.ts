@@ -14,6 +14,9 @@ export interface FleetStatus {
   readonly troubles: readonly Trouble[];
   readonly changes: readonly { kind: string; subject: string; replicasLeft: number }[];
   readonly repairPaused: boolean;
+  readonly replacementPaused?: boolean;
+  readonly absentees?: readonly string[];
+  readonly reserve?: Partial<Record<"withoutServer" | "withoutZone", { keepsUp: boolean }>>;
   readonly moving: number;
   readonly keptCopies: readonly KeptCopy[];
 }

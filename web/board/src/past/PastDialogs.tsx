@@ -9,7 +9,7 @@ import { Preview, type Proposed } from "./Preview.tsx";
 export type Opened =
   | { readonly tools: PlanBoard }
   | { readonly visit: Visit }
-  | { readonly proposed: Proposed };
+  | { readonly proposed: Proposed; readonly from: Opened };
 
 interface Props {
   readonly opened: Opened;
@@ -20,13 +20,20 @@ interface Props {
 
 export function PastDialogs({ opened, session, view, onOpen }: Props) {
   const onClose = () => onOpen(undefined);
-  const onPropose = (proposed: Proposed) => onOpen({ proposed });
-  if ("proposed" in opened) return <Preview proposed={opened.proposed} {...{ view, onClose }} />;
+  const onPropose = (proposed: Proposed) => onOpen({ proposed, from: opened });
+  const onVisit = (visit: Visit) => onOpen({ visit });
+  if ("proposed" in opened)
+    return (
+      <Preview
+        proposed={opened.proposed}
+        onBack={() => onOpen(opened.from)}
+        {...{ view, onClose }}
+      />
+    );
   if ("visit" in opened) {
     const { visit } = opened;
     const mayWrite = session.mayWrite(visit.board);
-    return <PastPlan {...{ visit, view, mayWrite, onPropose, onClose }} />;
+    return <PastPlan {...{ visit, view, mayWrite, onVisit, onPropose, onClose }} />;
   }
-  const onVisit = (visit: Visit) => onOpen({ visit });
   return <PlanTools board={opened.tools} {...{ session, onVisit, onPropose, onClose }} />;
 }

@@ -64,7 +64,7 @@ export function PlanTools({ board, session, onVisit, onPropose, onClose }: Props
     <Sheet title={`${title} as a whole`} onClose={onClose}>
       <form className="tool" onSubmit={(event) => visit(fieldOf(event))}>
         <label className="field">
-          See it as it was at
+          See it as it was at, in {zone.name} time
           <input type="datetime-local" required defaultValue={zone.toField(Date.now() / 1000)} />
         </label>
         <button type="submit" className="button">
@@ -81,6 +81,9 @@ export function PlanTools({ board, session, onVisit, onPropose, onClose }: Props
             onChange={({ target }) => upload(target.files?.[0])}
           />
         </label>
+      </div>
+      <div className="tool">
+        <p>Save the calls as a CSV file, which a spreadsheet can open.</p>
         <button
           type="button"
           className="button"
@@ -94,7 +97,12 @@ export function PlanTools({ board, session, onVisit, onPropose, onClose }: Props
           Try things out on a copy named
           <input required pattern="[A-Za-z0-9][A-Za-z0-9._\-]{0,63}" defaultValue={`${id}-trial`} />
         </label>
-        <button type="submit" className="button">
+        <button
+          type="submit"
+          className="button"
+          disabled={!session.mayCreate}
+          title={session.mayCreate ? undefined : "Your sign-in has no right to make a board"}
+        >
           Copy…
         </button>
       </form>

@@ -1,7 +1,8 @@
+import type { Call } from "@tessera/client/berth-plan";
 import { useMemo, useState } from "react";
 import type { Viewport } from "../chart/geometry.ts";
 import { type Zone, zoneOf } from "../chart/time.ts";
-import { nameOf } from "../plan/describe.ts";
+import { craneList, fieldList, nameOf } from "../plan/describe.ts";
 import { count } from "../shell/widgets.tsx";
 import type { Change } from "./changes.ts";
 import { type Difference, differencesOf, isQuayChanged } from "./differences.ts";
@@ -10,6 +11,7 @@ import { Sheet } from "./Sheet.tsx";
 import { StillChart, showing } from "./StillChart.tsx";
 
 const MAX_LISTED = 200;
+const MAX_CHARS = 80;
 
 /** A change that a user has asked for, and has yet to see. */
 export interface Proposed {
@@ -23,6 +25,8 @@ export interface Proposed {
 interface Props {
   readonly proposed: Proposed;
   readonly view: Viewport;
+  /** Returns to the dialog in which the change was asked for. */
+  onBack(): void;
   onClose(): void;
 }
 
@@ -36,9 +40,15 @@ export function Preview(props: Props) {
       {change ? (
         <Prepared {...props} change={change} onAgain={again} />
       ) : error ? (
-        <p className="notice bad" role="alert">
-          This can’t be done: {error}.
-        </p>
+        <>
+          <p className="notice bad" role="alert">
+            This can’t be done: {error}.
+          </p>
+          <footer>
+            <output>Nothing has changed.</output>
+            <Back onBack={props.onBack} />
+          </footer>
+        </>
       ) : (
         <p role="status">Comparing the plans…</p>
       )}
@@ -108,7 +118,8 @@ function Prepared({
         </p>
       )}
       <footer>
-        <output>{count(differences.length, "call")} would change.</output>
+        <output>{summaryOf(differences)}</output>
+        {!isSending && <Back onBack={props.onBack} />}
         {failure && !needsForce ? (
           <button type="button" className="button" onClick={onAgain}>
             Compare again
@@ -128,15 +139,54 @@ function Prepared({
   );
 }
 
-function Described({ difference: { was, is }, zone }: { difference: Difference; zone: Zone }) {
-  const [from, to] = [was, is].map(
-    (call) => call && `${call.berth} · ${zone.day(call.start)} ${zone.hours(call.start, call.end)}`,
+function Back({ onBack }: Pick<Props, "onBack">) {
+  return (
+    <button type="button" className="button" onClick={onBack}>
+      Back
+    </button>
   );
+}
+
+/** A file with only some of the calls cancels all others, which must not pass unseen. */
+function summaryOf(differences: readonly Difference[]): string {
+  const cancelled = differences.filter(({ is }) => !is).length;
+  const booked = differences.filter(({ was }) => !was).length;
+  const changed = differences.length - cancelled - booked;
+  const parts = Object.entries({ cancelled, booked, changed }).flatMap(([verb, calls]) =>
+    calls > 0 ? `${count(calls, "call")} would be ${verb}.` : [],
+  );
+  return parts.join(" ") || "No call would change.";
+}
+
+function Described({ difference: { was, is }, zone }: { difference: Difference; zone: Zone }) {
+  const [from, to] = [was, is].map((call) => call && placeOf(call, zone));
   const verb = !was ? "Book" : !is ? "Cancel" : from === to ? "Amend" : "Move";
   return (
     <>
       {verb} <b>{nameOf(is ?? was ?? {})}</b>
-      <small>{verb === "Move" ? `from ${from} to ${to}` : (to ?? from)}</small>
+      {verb === "Move" && <small>from {from}</small>}
+      <small>{verb === "Move" ? `to ${to}` : (to ?? from)}</small>
+      {was && is && otherChanges(was, is).map((text) => <small key={text}>{text}</small>)}
     </>
   );
+}
+
+function placeOf({ berth, start, end }: Call, zone: Zone): string {
+  const when = [zone.day(start), zone.distantYear(start), zone.hours(start, end)];
+  return `${berth} · ${when.filter(Boolean).join(" ")}`;
+}
+
+/** What the chart does not show of a change. */
+function otherChanges(was: Call, is: Call): string[] {
+  const textsOf = ({ vessel, cranes, note, fields }: Call) => ({
+    Vessel: vessel,
+    Cranes: craneList(cranes),
+    Note: note,
+    Fields: fieldList(fields),
+  });
+  const brief = (text = "") => (text.length > MAX_CHARS ? `${text.slice(0, MAX_CHARS)}…` : text);
+  const before: Record<string, string> = textsOf(was);
+  return Object.entries(textsOf(is))
+    .filter(([name, text]) => text !== before[name])
+    .map(([name, text]) => `${name}: ${brief(before[name]) || "none"} → ${brief(text) || "none"}`);
 }

@@ -1,15 +1,14 @@
 import type { Call, Plan } from "@tessera/client/berth-plan";
 import { type KeyboardEvent, type PointerEvent, useMemo, useRef } from "react";
-import { AXIS_HEIGHT, Axis, Grid, Gutter } from "../chart/Backdrop.tsx";
+import { AXIS_HEIGHT, Axis, Grid, Gutter, useGutterWidth } from "../chart/Backdrop.tsx";
 import { Calls } from "../chart/Calls.tsx";
-import { Ghost, GUTTER_WIDTH } from "../chart/Chart.tsx";
+import { Ghost } from "../chart/Chart.tsx";
 import { Lanes, panned, timeAt, type Viewport, zoomed } from "../chart/geometry.ts";
 import { Overview } from "../chart/Overview.tsx";
 import { zoneOf } from "../chart/time.ts";
 import { useNow, useSize } from "../shell/hooks.ts";
 
 const MAX_GHOSTS = 240;
-const COLUMNS = { gridTemplateColumns: `${GUTTER_WIDTH}px 1fr` };
 
 interface Props {
   readonly plan: Plan;
@@ -25,7 +24,9 @@ interface Props {
 export function StillChart({ plan, view, onView, marked, former = [] }: Props) {
   const frame = useRef<HTMLDivElement>(null);
   const size = useSize(frame);
-  const width = Math.max(0, size.width - GUTTER_WIDTH);
+  const gutter = useGutterWidth(plan, size.width);
+  const columns = { gridTemplateColumns: `${gutter}px 1fr` };
+  const width = Math.max(0, size.width - gutter);
   const lanes = useMemo(
     () => new Lanes(plan.berths, plan.cranes, size.height - AXIS_HEIGHT),
     [plan, size.height],
@@ -58,7 +59,7 @@ export function StillChart({ plan, view, onView, marked, former = [] }: Props) {
         // biome-ignore lint/a11y/noNoninteractiveTabindex: an application takes the keys itself.
         tabIndex={0}
         aria-label="Berth chart, read-only"
-        style={COLUMNS}
+        style={columns}
         onKeyDown={onKey}
       >
         <div className="corner">
@@ -86,7 +87,7 @@ export function StillChart({ plan, view, onView, marked, former = [] }: Props) {
           </svg>
         </div>
       </div>
-      <div className="overview-row" style={COLUMNS}>
+      <div className="overview-row" style={columns}>
         <span>Quay use</span>
         <Overview plan={plan} view={view} width={width} now={now} onView={onView} />
       </div>

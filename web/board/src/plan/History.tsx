@@ -4,6 +4,7 @@ import { useHistoryState } from "@tessera/client/react";
 import { CalendarClock, History as HistoryIcon, Unplug, X } from "lucide-react";
 import { memo, useCallback, useState } from "react";
 import { zoneOf } from "../chart/time.ts";
+import { useCallsBefore } from "../past/cancelled.ts";
 import { useEarlierPage, useEditsOfCall } from "../past/edits.ts";
 import type { Visit } from "../past/PastPlan.tsx";
 import { titleOf } from "../shell/directory.ts";
@@ -100,10 +101,7 @@ export function History({
 /** A cancellation gives only an id, so names are remembered from the plan and from bookings. */
 const namesByBoard = new WeakMap<PlanBoard, Map<string, string>>();
 
-function namesFor(
-  board: PlanBoard,
-  edits: readonly Applied<PlanOp>[],
-): ReadonlyMap<string, string> {
+function knownNames(board: PlanBoard, edits: readonly Applied<PlanOp>[]): Map<string, string> {
   const names = namesByBoard.get(board) ?? new Map<string, string>();
   namesByBoard.set(board, names);
   if (names.size > MAX_NAMES) names.clear();
@@ -111,6 +109,16 @@ function namesFor(
     if (op.op === "book" && !names.has(op.call.id)) names.set(op.call.id, nameOf(op.call));
   }
   for (const call of board.current().state.calls.values()) names.set(call.id, nameOf(call));
+  return names;
+}
+
+/** The plan before the oldest edit of an unknown call has all the others that are unknown, too. */
+function useNames(board: PlanBoard, edits: readonly Applied<PlanOp>[]) {
+  const names = knownNames(board, edits);
+  const oldest = edits.findLast(({ ops }) => callsNamedBy(ops).some((id) => !names.has(id)));
+  for (const call of useCallsBefore(board, oldest?.seq)) {
+    if (!names.has(call.id)) names.set(call.id, nameOf(call));
+  }
   return names;
 }
 
@@ -136,7 +144,7 @@ interface EntriesProps {
 }
 
 const Entries = memo(function Entries({ board, edits, onShow, onVisit }: EntriesProps) {
-  const names = namesFor(board, edits);
+  const names = useNames(board, edits);
   const zone = zoneOf(board.current().state);
   return (
     <ol>
@@ -165,7 +173,7 @@ const Entries = memo(function Entries({ board, edits, onShow, onVisit }: Entries
             <IconButton
               icon={CalendarClock}
               label={`See the plan after edit ${seq}`}
-              onClick={() => onVisit({ board: board.id, moment: { seq }, edit })}
+              onClick={() => onVisit({ board: board.id, moment: { seq } })}
             />
           </li>
         );

@@ -77,8 +77,11 @@ export function Pane({ board, editor, session, active, onActivate, onSwitch, onC
           </output>
         )}
         {!mayWrite && (
-          <span className="pill">
-            <Lock size={12} /> View only
+          <span
+            className="pill"
+            title="Your sign-in has no right to write this board. Ask whoever gave you access."
+          >
+            <Lock size={12} /> View only with your sign-in
           </span>
         )}
         <StatusPill status={status} />

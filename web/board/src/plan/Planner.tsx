@@ -47,6 +47,7 @@ interface Props {
   onSearch(place: number): void;
 }
 
+const TOOLS = "Past plans, import, export and copies";
 const ZOOM_STEP = 1.5;
 /** Any other shortcut acts once, however long it is held. */
 const REPEATING_KEYS = ["+", "=", "-", "PageUp", "PageDown"];
@@ -174,12 +175,16 @@ function Desk({
         >
           <HistoryIcon size={15} /> History
         </button>
-        <IconButton
-          icon={FileStack}
-          label="Past plans, import, export and copies"
+        <button
+          type="button"
+          className="button"
+          aria-label={TOOLS}
+          title={TOOLS}
           disabled={!active}
           onClick={() => active && setOpened({ tools: active })}
-        />
+        >
+          <FileStack size={15} /> Import, export
+        </button>
       </div>
 
       <div className="panes">
@@ -235,6 +240,7 @@ function Desk({
             go({ ...route, boards: route.boards.with(0, board) });
             seek(board, call);
           }}
+          onVisit={visit}
           onClose={() => setFinding(false)}
         />
       )}

@@ -1,8 +1,12 @@
+import { type Applied, authorOf } from "@tessera/client";
+import type { Call, PlanOp } from "@tessera/client/berth-plan";
 import { Ship } from "lucide-react";
 import { useMemo, useState } from "react";
 import { flushSync } from "react-dom";
 import { useSearchElsewhere } from "../catalog/elsewhere.ts";
-import { zoneOf } from "../chart/time.ts";
+import { type Zone, zoneOf } from "../chart/time.ts";
+import { SEARCHED_EDITS, useCancelled } from "../past/cancelled.ts";
+import type { Visit } from "../past/PastPlan.tsx";
 import { titleOf } from "../shell/directory.ts";
 import { Picker } from "../shell/Picker.tsx";
 import { count } from "../shell/widgets.tsx";
@@ -15,11 +19,20 @@ interface Props {
   readonly editor: Editor;
   /** Opens another board, and selects this call on it. */
   onElsewhere(board: string, call: string): void;
+  onVisit(visit: Visit): void;
   onClose(): void;
 }
 
-/** Searches the open boards here, and all others on the servers. */
-export function VesselSearch({ editor, onElsewhere, onClose }: Props) {
+interface Row {
+  readonly id: string;
+  readonly call: Call;
+  readonly zone: Zone | undefined;
+  /** The edit that cancelled the call, if one has. */
+  readonly edit?: Applied<PlanOp>;
+}
+
+/** Searches the open boards and their latest cancellations here, and all others on the servers. */
+export function VesselSearch({ editor, onElsewhere, onVisit, onClose }: Props) {
   const { boards } = editor;
   const [query, setQuery] = useState("");
   const unread = useReading(boards, () =>
@@ -39,13 +52,22 @@ export function VesselSearch({ editor, onElsewhere, onClose }: Props) {
   const others = (elsewhere.found?.matches ?? [])
     .filter(({ board, call }) => isClosed(board) && typeof call?.start === "number")
     .map(({ board, call }) => ({ id: board, call, zone: undefined }));
-  const found = [...here, ...others];
+  const past = useCancelled(boards, query.trim() !== "");
+  const isReadingPast = !past.value && !past.error;
+  const cancelled = findVessels(past.value ?? [], query, Date.now() / 1000).map((it) => {
+    const board = boards.find(({ id }) => id === it.edit.board);
+    return { ...it, id: it.edit.board, zone: zoneOf(board?.current().state) };
+  });
+  const found: Row[] = [...here, ...others, ...cancelled];
   const { settled = true, truncated = false, unavailable = [] } = elsewhere.found ?? {};
   const isPartial = elsewhere.hasFailed || !settled || unavailable.length > 0;
   const footer = [
     `${count(here.length, "call")} on ${boards.map(({ id }) => titleOf(id)).join(" and ")}`,
     elsewhere.isLoading && "searching the other boards…",
     elsewhere.found && `${truncated ? "at least " : ""}${others.length} on other boards`,
+    cancelled.length > 0 &&
+      `${cancelled.length} cancelled in the last ${count(SEARCHED_EDITS, "edit")}`,
+    past.error && "cancelled calls could not be searched",
     isPartial && "some boards could not be searched",
   ];
   return (
@@ -53,7 +75,9 @@ export function VesselSearch({ editor, onElsewhere, onClose }: Props) {
       {...{ query, found, onClose }}
       label="Find a vessel"
       prompt="Vessel, note or field"
-      isLoading={here.length === 0 && elsewhere.isLoading}
+      isLoading={
+        here.length === 0 && (elsewhere.isLoading || (others.length === 0 && isReadingPast))
+      }
       nothing={
         unread || isPartial
           ? `${unread || "Some boards"} can’t be read now, so a match may be missing.`
@@ -63,7 +87,13 @@ export function VesselSearch({ editor, onElsewhere, onClose }: Props) {
       }
       footer={footer.filter(Boolean).join(" · ")}
       onQuery={setQuery}
-      onPick={({ id, call }) => {
+      onPick={({ id, call, edit }) => {
+        if (edit)
+          return onVisit({
+            board: id,
+            moment: { seq: edit.seq - 1 },
+            cancelled: { id: call.id, edit },
+          });
         const board = boards.find((open) => open.id === id);
         if (board === undefined) return onElsewhere(id, call.id);
         // The dialog must close first, since that gives the focus back to the chart that had it.
@@ -71,7 +101,7 @@ export function VesselSearch({ editor, onElsewhere, onClose }: Props) {
         editor.surfaces.get(id)?.frame.focus();
         editor.reveal(id, board.current().state.calls.get(call.id) ?? call);
       }}
-      render={({ id, call, zone }) => (
+      render={({ id, call, zone, edit }) => (
         <>
           <Ship size={15} />
           <span className="lines">
@@ -84,6 +114,7 @@ export function VesselSearch({ editor, onElsewhere, onClose }: Props) {
                 : dayOf(call.start)}
             </small>
           </span>
+          {edit && <span className="pill warn">Cancelled by {authorOf(edit)}</span>}
         </>
       )}
     />

@@ -149,6 +149,7 @@ export function useEditor(
     if (restored.includes(edit)) return; // `Restored` reports these.
     if (!own.has(edit)) return void onAdoptedTrouble(edit);
     takeSentForm(edit);
+    onStacksChanged();
     const trouble = troubleOf(edit, outcome, boards);
     setNotice(undefined);
     const refused = refusedReversal(edit, trouble);

@@ -36,18 +36,32 @@ const isTakenBack = ({ reversal }: Step) =>
 export class UndoStacks {
   readonly #client: Pick<Client, "undo">;
   readonly #stacks: Record<Direction, readonly Step[]> = { undo: [], redo: [] };
+  /** The steps that new edits took off the redo stack. They return if none of those is applied. */
+  #displaced: { steps: readonly Step[]; by: readonly Edit[] } | undefined;
 
   constructor(client: Pick<Client, "undo">) {
     this.#client = client;
   }
 
   record(edit: Edit): void {
+    const steps = this.#steps("redo");
+    const { steps: earlier = [], by = [] } = this.#displaced ?? {};
+    const isOver = steps.length > 0 || by.some(({ state }) => state.status === "confirmed");
+    this.#displaced = isOver ? { steps, by: [edit] } : { steps: earlier, by: [...by, edit] };
     this.#push("undo", edit);
     this.#stacks.redo = [];
   }
 
+  #steps(direction: Direction): readonly Step[] {
+    if (this.#displaced?.by.every(isRefused)) {
+      this.#stacks.redo = [...this.#displaced.steps, ...this.#stacks.redo];
+      this.#displaced = undefined;
+    }
+    return this.#stacks[direction];
+  }
+
   can(direction: Direction): boolean {
-    return this.#stacks[direction].some((step) => !isTakenBack(step) && !isRefused(step.edit));
+    return this.#steps(direction).some((step) => !isTakenBack(step) && !isRefused(step.edit));
   }
 
   obstacle(direction: Direction, open: readonly PlanBoard[]): Obstacle | undefined {
@@ -96,7 +110,7 @@ export class UndoStacks {
   }
 
   #top(direction: Direction): Step | undefined {
-    return this.#stacks[direction].findLast((step) => !isTakenBack(step));
+    return this.#steps(direction).findLast((step) => !isTakenBack(step));
   }
 
   #forgetAttempt(direction: Direction, { reversal }: Step): void {

@@ -1,14 +1,16 @@
 import type { Edit } from "@tessera/client";
-import { useConnection, useObservable } from "@tessera/client/react";
+import { useClient, useConnection, useObservable } from "@tessera/client/react";
 import { Anchor, Keyboard, LogOut, Plus, Search, SunMoon } from "lucide-react";
-import { useEffect, useState } from "react";
+import { useCallback, useEffect, useState } from "react";
 import type { Account } from "../account/account.ts";
 import { provider } from "../account/provider.ts";
 import { Renewal } from "../account/Renewal.tsx";
 import { SignIn } from "../account/SignIn.tsx";
+import { firstPlan } from "../catalog/listing.ts";
 import { NewBoard } from "../catalog/NewBoard.tsx";
 import { useDevCluster } from "../fleet/dev.ts";
 import { Fleet } from "../fleet/Fleet.tsx";
+import { useLoaded } from "../past/loaded.ts";
 import { Planner } from "../plan/Planner.tsx";
 import { Restored } from "../plan/Restored.tsx";
 import { BoardSearch } from "./BoardSearch.tsx";
@@ -141,13 +143,18 @@ export function App({ account, restored, unstored }: Props) {
   );
 }
 
-/** Opens the board that was open last, or else the first that there is. */
+/** Opens the board that was open last, or else the first berth plan. */
 function FirstBoard({ route }: { route: Route }) {
   const { value: ids, problem } = useBoardIds();
+  const client = useClient();
+  const plan = useLoaded(useCallback(() => firstPlan(client), [client]));
+  const isListed = "value" in plan || "error" in plan;
+  const board =
+    ids?.find((id) => id === localStorage.getItem(LAST_BOARD)) ??
+    (isListed ? (ids?.find((id) => id === plan.value) ?? ids?.[0]) : undefined);
   useEffect(() => {
-    const board = ids?.find((id) => id === localStorage.getItem(LAST_BOARD)) ?? ids?.[0];
     if (board) location.replace(hrefOf({ ...route, boards: [board] }));
-  }, [ids, route]);
+  }, [board, route]);
   const isEmpty = ids?.length === 0;
   return (
     <main>

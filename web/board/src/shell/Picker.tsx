@@ -1,8 +1,16 @@
 import { CornerDownLeft, Search } from "lucide-react";
-import { type KeyboardEvent, type ReactNode, useEffect, useState } from "react";
+import {
+  type KeyboardEvent,
+  type ReactNode,
+  type UIEvent,
+  useEffect,
+  useRef,
+  useState,
+} from "react";
 import { Dialog } from "./widgets.tsx";
 
-const MAX_SHOWN = 9;
+/** So many rows are drawn at first, and as many more whenever the last comes near. */
+const ROWS_AT_A_TIME = 50;
 
 interface Props<T> {
   readonly label: string;
@@ -24,7 +32,9 @@ interface Props<T> {
 /** A dialog in which one item is chosen by typing. */
 export function Picker<T>(props: Props<T>) {
   const [wanted, setActive] = useState(0);
-  const shown = props.found.slice(0, MAX_SHOWN);
+  const [rows, setRows] = useState(ROWS_AT_A_TIME);
+  const list = useRef<HTMLDivElement>(null);
+  const shown = props.found.slice(0, rows);
   const active = Math.max(0, Math.min(wanted, shown.length - 1));
 
   function pick(item: T | undefined) {
@@ -40,9 +50,18 @@ export function Picker<T>(props: Props<T>) {
     pick(shown[active]);
   });
 
+  function moveTo(index: number) {
+    setActive(index);
+    list.current?.children[index]?.scrollIntoView({ block: "nearest" });
+  }
+
+  function onScroll({ currentTarget: { scrollTop, clientHeight, scrollHeight } }: UIEvent) {
+    if (scrollTop + 2 * clientHeight > scrollHeight) setRows(shown.length + ROWS_AT_A_TIME);
+  }
+
   function onKeyDown(event: KeyboardEvent) {
-    if (event.key === "ArrowDown") setActive(active + 1);
-    else if (event.key === "ArrowUp") setActive(active - 1);
+    if (event.key === "ArrowDown") moveTo(active + 1);
+    else if (event.key === "ArrowUp") moveTo(active - 1);
     else if (event.key === "Enter" && props.isLoading) setEntered(true);
     else if (event.key === "Enter") pick(shown[active]);
     else return;
@@ -65,18 +84,21 @@ export function Picker<T>(props: Props<T>) {
           onKeyDown={onKeyDown}
           onChange={(event) => {
             props.onQuery(event.target.value);
-            setActive(0);
+            moveTo(0);
+            setRows(ROWS_AT_A_TIME);
             setEntered(false);
           }}
         />
         <kbd>Esc</kbd>
       </label>
       <div
+        ref={list}
         id="found"
         className="found"
         role="listbox"
         aria-label="Matches"
         hidden={shown.length === 0}
+        onScroll={onScroll}
       >
         {shown.map((item, index) => (
           <button

@@ -1,5 +1,5 @@
 import type { Edit, Outcome, Part } from "./api.ts";
-import type { Inverse } from "./model.ts";
+import type { Conflict, IsReplaced, OtherPart } from "./model.ts";
 import { type Changes, changesOf } from "./positions.ts";
 import { Standing } from "./replacements.ts";
 import type { EraMark } from "./seen.ts";
@@ -8,7 +8,11 @@ import type { Answer, Verdict } from "./wire.ts";
 
 /** How to undo an edit on one board. */
 export interface Undoing {
-  readonly inverse: Inverse<never, unknown>;
+  readonly inverse: (
+    now: never,
+    isReplaced?: IsReplaced,
+    other?: OtherPart<never, never>,
+  ) => unknown[] | Conflict;
   /** Present if the inverse is a guess: see `StoredEdit.guesses`. */
   readonly rightAt?: number | undefined;
 }

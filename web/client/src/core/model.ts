@@ -74,8 +74,22 @@ export interface Copy<State, Op> {
   fork(): Copy<State, Op>;
 }
 
-/** Gives the operations that undo an edit on a later state, or says why there are none. */
-export type Inverse<State, Op> = (now: State, isReplaced?: IsReplaced) => Op[] | Conflict;
+/**
+ * Gives the operations that undo an edit on a later state, or says why there are none.
+ *
+ * @param other is given, to both parts of an edit of two boards, once the undo has a conflict without it
+ */
+export type Inverse<State, Op> = (
+  now: State,
+  isReplaced?: IsReplaced,
+  other?: OtherPart<State, Op>,
+) => Op[] | Conflict;
+
+/** What an edit did on its other board, and that board's state now. Its model is the same. */
+export interface OtherPart<State, Op> {
+  readonly ops: readonly Op[];
+  readonly now: State;
+}
 
 /**
  * Whether an edit after the one to undo has replaced the thing with this key: see

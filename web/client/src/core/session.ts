@@ -80,6 +80,8 @@ export class Session extends CatalogRequests implements Client {
     if (fleet.cluster !== undefined) fleet.onClusterKnown();
     return session;
   }
+  /** The undos whose parts rely on each other, so that one cannot be corrected by itself. */
+  readonly #jointUndos = new WeakSet<Edit>();
 
   private constructor(fleet: Fleet, store: Store, credentials: Credentials) {
     super(fleet);
@@ -192,24 +194,38 @@ export class Session extends CatalogRequests implements Client {
   }
 
   undo(edit: Edit): Edit {
+    const alone = this.#partsToUndo(edit, false);
+    const [one, other, ...rest] = edit.parts.map(({ board }) => this.#live(board)?.model);
+    const isJoint = !Array.isArray(alone) && one === other && rest.length === 0;
+    const parts = isJoint ? this.#partsToUndo(edit, true) : alone;
+    if (!Array.isArray(parts)) return this.#outbox.add([], Array.isArray(alone) ? parts : alone);
+    const undo = this.#edit(parts, { undone: edit as LocalEdit });
+    if (isJoint) this.#jointUndos.add(undo);
+    return undo;
+  }
+
+  #partsToUndo(edit: Edit, isJoint: boolean): Part[] | Outcome {
+    // Rebasing first also brings a pending edit's inverse up to date.
+    const sides = edit.parts.map(({ board, ops }) => ({
+      board,
+      ops: ops as never,
+      now: this.#live(board)?.signal.current().state as never,
+    }));
     const parts: Part[] = [];
-    for (const { board } of edit.parts) {
-      // Rebasing first also brings a pending edit's inverse up to date.
-      const live = this.#live(board);
-      const now = live?.signal.current().state;
+    for (const [index, { board, now }] of sides.entries()) {
       const inverse = (edit as LocalEdit).inverses.get(board)?.inverse;
       const { status } = edit.state;
       if (now === undefined || !inverse || (status !== "pending" && status !== "confirmed")) {
         const message = `this copy of ${board} has not seen the edit applied`;
-        return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
+        return { status: "failed", reason: "nothing_to_undo", message };
       }
-      const ops = inverse(now as never, live?.replica.replacedSince(edit as LocalEdit));
-      if (!Array.isArray(ops)) return this.#outbox.add([], { status: "rejected", board, ...ops });
+      const isReplaced = this.#live(board)?.replica.replacedSince(edit as LocalEdit);
+      const ops = inverse(now, isReplaced, isJoint ? sides[1 - index] : undefined);
+      if (!Array.isArray(ops)) return { status: "rejected", board, ...ops };
       if (ops.length > 0) parts.push({ board, ops });
     }
-    if (parts.length > 0) return this.#edit(parts, { undone: edit as LocalEdit });
     const message = "the edit changed nothing";
-    return this.#outbox.add([], { status: "failed", reason: "nothing_to_undo", message });
+    return parts.length > 0 ? parts : { status: "failed", reason: "nothing_to_undo", message };
   }
 
   /** The watch shows what an edit has really overwritten, which a colleague may just have written. */
@@ -224,7 +240,8 @@ export class Session extends CatalogRequests implements Client {
         undo.id,
       );
       const isKnown = state !== undefined && undoing && undoing.rightAt === undefined;
-      const ops = isKnown ? undoing.inverse(state as never, isReplaced) : [];
+      const ops =
+        isKnown && !this.#jointUndos.has(undo) ? undoing.inverse(state as never, isReplaced) : [];
       if (!Array.isArray(ops)) return { status: "rejected", board, ...ops };
       if (ops.length === 0) {
         const message = "other edits came just before the one that it undoes";

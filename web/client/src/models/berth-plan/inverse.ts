@@ -1,4 +1,4 @@
-import type { Conflict, Inverse, IsReplaced } from "../../core/model.ts";
+import type { Conflict, Inverse, IsReplaced, OtherPart } from "../../core/model.ts";
 import * as conflicts from "./conflicts.ts";
 import type { Draft } from "./draft.ts";
 import { isSame, mergeLists } from "./merge.ts";
@@ -8,6 +8,8 @@ import {
   type Call,
   cancel,
   changesBetween,
+  isQuayGuard,
+  type NewCall,
   type Plan,
   type PlanOp,
   reequip,
@@ -70,14 +72,17 @@ function undoing(
   quay: Change<Quay>,
   reused: Names,
 ): Inverse<Plan, PlanOp> {
-  return (now, isReplaced = () => false) => {
+  return (now, isReplaced = () => false, other) => {
+    const elsewhere = changes.length === 1 ? soleOpOf(other) : undefined;
     const ops: PlanOp[] = [];
     for (const { before, after } of changes) {
       if (!after) {
         if (before && !now.calls.has(before.id) && isReplaced(`call ${before.id}`)) {
           return conflicts.changed(before.id, "has been booked again since");
         }
-        if (before) ops.push(book(before));
+        const back = before && other ? returning(before, elsewhere, other.now) : before;
+        if (before && !back) return conflicts.changed(before.id, "has been changed since");
+        if (back) ops.push(book(back));
         continue;
       }
       const current = now.calls.get(after.id);
@@ -85,7 +90,9 @@ function undoing(
       const set = before && changesBetween(after, before);
       const since = Object.keys(changesBetween(after, current));
       const isAnother = isReplaced(`call ${after.id}`) ?? since.length > 0;
-      if (isAnother || since.some((name) => !set || name in set)) {
+      const isKept = (name: string) =>
+        set ? !(name in set) : elsewhere?.op === "cancel" && TEXTS.includes(name);
+      if (isAnother || !since.every(isKept)) {
         return conflicts.changed(after.id, "has been changed since");
       }
       if (!set) ops.push(cancel(current));
@@ -97,6 +104,29 @@ function undoing(
       restoring(quay, now, reused);
     return Array.isArray(equips) ? withQuayGuard(now, [...ops, ...equips]) : equips;
   };
+}
+
+/** What a ship takes along from one board to another. */
+const TEXTS = ["vessel", "note", "fields"];
+
+function soleOpOf(part: OtherPart<Plan, PlanOp> | undefined): PlanOp | undefined {
+  const ops = part?.ops.filter((op) => !isQuayGuard(op));
+  return ops?.length === 1 ? ops[0] : undefined;
+}
+
+/**
+ * Returns the call with what a colleague has written on it on its other board. If the booking there
+ * was not of this very call, the other part's undo must not drop such texts, so there is none.
+ */
+function returning(before: Call, op: PlanOp | undefined, there: Plan): Call | undefined {
+  if (op?.op !== "book") return undefined;
+  const withTextsOf = ({ vessel = "", note = "", fields }: NewCall): Call => {
+    const { fields: _, ...rest } = before;
+    return { ...rest, vessel, note, ...(fields && { fields }) };
+  };
+  const current = there.calls.get(op.call.id);
+  const isMove = Object.keys(changesBetween(before, withTextsOf(op.call))).length === 0;
+  return current && isMove ? withTextsOf(current) : undefined;
 }
 
 /**
