@@ -177,19 +177,17 @@ final class Draft {
     return new Change(slot, plan.calls().get(slot));
   }
 
-  /** An edit may amend one call thousands of times, so cranes that stay are not counted again. */
-  @SuppressWarnings("ReferenceEquality")
   private void write(Change change, @Nullable Call call) {
     Call old = change.after;
-    boolean keepsCranes = old != null && call != null && old.cranes() == call.cranes();
-    if (old != null) {
-      grownCalls--;
-      grownCallBytes -= keepsCranes ? PlanJson.bytesWithoutCranes(old) : PlanJson.bytesOf(old);
-    }
     change.after = call;
-    if (call != null) {
+    if (old != null && call != null) {
+      grownCallBytes += PlanJson.growthBetween(old, call);
+    } else if (old != null) {
+      grownCalls--;
+      grownCallBytes -= PlanJson.bytesOf(old);
+    } else if (call != null) {
       grownCalls++;
-      grownCallBytes += keepsCranes ? PlanJson.bytesWithoutCranes(call) : PlanJson.bytesOf(call);
+      grownCallBytes += PlanJson.bytesOf(call);
     }
   }
 

@@ -80,7 +80,22 @@ final class PlanJson {
   }
 
   static int bytesOf(Call call) {
-    return bytesWithoutCranes(call) + bytesOfCranes(call.cranes());
+    return bytesOfShortParts(call)
+        + bytesOfCranes(call.cranes())
+        + JsonStrings.bytesOf(call.note());
+  }
+
+  /** An edit may have thousands of amendments, so cranes and a note that stay are not counted. */
+  @SuppressWarnings("ReferenceEquality")
+  static int growthBetween(Call old, Call call) {
+    int bytes = bytesOfShortParts(call) - bytesOfShortParts(old);
+    if (old.cranes() != call.cranes()) {
+      bytes += bytesOfCranes(call.cranes()) - bytesOfCranes(old.cranes());
+    }
+    if (old.note() != call.note()) {
+      bytes += JsonStrings.bytesOf(call.note()) - JsonStrings.bytesOf(old.note());
+    }
+    return bytes;
   }
 
   /** Works like the other {@code bytesOf}, for a {@link PackedCall}. */
@@ -108,10 +123,10 @@ final class PlanJson {
     return bytes;
   }
 
-  static int bytesWithoutCranes(Call call) {
+  private static int bytesOfShortParts(Call call) {
     int bytes = CALL_FRAME_BYTES + 2 * JsonStrings.bytesOf(call.id());
     bytes += JsonStrings.bytesOf(call.vessel()) + JsonStrings.bytesOf(call.berth());
-    bytes += JsonStrings.bytesOf(call.note()) + bytesOf(call.fields());
+    bytes += bytesOf(call.fields());
     return bytes + bytesOf(call.start()) + bytesOf(call.end()) + bytesOf(call.version());
   }
 
