@@ -3,7 +3,7 @@
 import fc from "fast-check";
 import { describe, expect, test } from "vitest";
 import type { Copy } from "../src/core/model.ts";
-import { berthPlan, reequip } from "../src/models/berth-plan/index.ts";
+import { berthPlan, type PlanOp, reequip } from "../src/models/berth-plan/index.ts";
 import { type Json, json, type PatchOp } from "../src/models/json/index.ts";
 import { assertProperty } from "./support/seeds.ts";
 import { World } from "./support/world.ts";
@@ -210,5 +210,45 @@ describe("undoing a change to the cranes", () => {
       }),
       { numRuns: 5_000 },
     );
+  });
+});
+
+describe("undoing an edit of two plans after a colleague's note", () => {
+  const quay = { berths: ["B1"], cranes: [], calls: {} };
+  const aurora = { id: "a", vessel: "Aurora", berth: "B1", start: 0, end: 10 };
+
+  /** Returns each plan's part of the undo of an edit that cancels Aurora, and does this elsewhere. */
+  function parts(booking: PlanOp[]) {
+    const [from, to] = [berthPlan.load(quay), berthPlan.load(quay)];
+    const leaving: PlanOp[] = [{ op: "cancel", id: "a" }];
+    from.apply([{ op: "book", call: aurora }], 1);
+    const [back, away] = [from.inverse(leaving), to.inverse(booking)];
+    from.apply(leaving, 2);
+    to.apply(booking, 1);
+    to.apply([{ op: "amend", id: "a", set: { note: "Late" } }], 2);
+    return [
+      back(from.state(), undefined, { ops: booking, now: to.state() }),
+      away(to.state(), undefined, { ops: leaving, now: from.state() }),
+    ];
+  }
+
+  test("a ship that was moved returns with the note", () => {
+    const [back, away] = parts([{ op: "book", call: aurora }]);
+
+    expect(back).toContainEqual({ op: "book", call: expect.objectContaining({ note: "Late" }) });
+    expect(away).toEqual([{ op: "cancel", id: "a", ifVersion: 2 }]);
+  });
+
+  test.each<[string, PlanOp[]]>([
+    ["another ship", [{ op: "book", call: { ...aurora, vessel: "Petrel" } }]],
+    [
+      "a booking with a further change",
+      [
+        { op: "book", call: aurora },
+        { op: "amend", id: "a", set: { end: 11 } },
+      ],
+    ],
+  ])("the note on %s is not dropped", (_, booking) => {
+    expect(parts(booking)).toContainEqual(expect.objectContaining({ reason: "changed" }));
   });
 });

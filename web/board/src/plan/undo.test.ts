@@ -67,3 +67,20 @@ test("an undo whose outcome is unknown stays on top", () => {
   expect(stacks.reverse("undo", open)).toBeUndefined();
   expect(stacks.obstacle("undo", open)?.kind).toBe("unknown");
 });
+
+test("what could be redone returns only if none of the new edits is applied", () => {
+  const { stacks, open } = setUp();
+  end(stacks.reverse("undo", open), "confirmed");
+  const [first, second, third] = [3, 4, 5].map((id) => edit(id, "pending")) as [Edit, Edit, Edit];
+
+  stacks.record(first);
+  expect(stacks.can("redo")).toBe(false);
+  end(first, "rejected");
+  expect(stacks.can("redo")).toBe(true);
+
+  stacks.record(second);
+  stacks.record(third);
+  end(second, "confirmed");
+  end(third, "rejected");
+  expect(stacks.can("redo")).toBe(false);
+});
