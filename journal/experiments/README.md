@@ -43,4 +43,5 @@
 - [Where the time of a failover goes](short-failovers.md)
 - [A shorter path for a single edit](shorter-path.md)
 - [An edit of the TypeScript client has one stage](stages-of-an-edit.md)
+- [Why 150,000 edits a second collapsed on one machine](the-peak-on-one-machine.md)
 - [Waiting for a spare segment](waiting-for-a-spare.md)
