@@ -204,3 +204,11 @@ A bug whose name begins with `rival-` is hunted among the seeds with rival sides
 **`rival-tail-keeps-numbers`** is caught by a check of the history that was added for it, after a first hunt had found nothing in two minutes.
 
 **`rival-ids-ignored` was caught at first only because the fleet did not reunite.** The check for a rollback came after that step, and now comes before it too. A first form of this bug gave a recovered directory its ancestor's id. Its runs did not end, so it was not kept.
+
+## Pairing each bug with a scenario
+
+`./check` only compiled the bugs, since a hunt takes minutes. Each now names a scenario that fails with it, and `./check` runs all 75 pairs in about 12 minutes of processor time, beside Maven.
+
+The pairs were found by running the likeliest classes of scenarios with each bug until one failed. For six bugs none did: `grant-without-round`, `order-late-offer`, `snapshot-forgets-pass`, `take-reference-for-own`, `deferred-overtaken` and `snapshot-lacks-deferred`. `OrderingGuardsTest` stages those. Two first attempts caught nothing. A view change does not overtake deferred edits even with the bug, whereas another scenario's entries do. And a wrong checkpoint was replaced by a right one before the scenario restarted its server.
+
+The scenario for `snapshot-lacks-deferred` catches it on two seeds of three, so a pair is tried on up to four. Some pairs are only the first scenario that happened to fail, and were not written for their bug.
