@@ -52,6 +52,7 @@
 - [History is copied in compressed pages, several at a time](history-in-parcels.md)
 - [The archive keeps every edit, and holds back when it cannot](history-is-never-dropped.md)
 - [Storing edit history as an index into the log](history.md)
+- [One host for a server's lanes](host-and-lanes.md)
 - [Placing replicas on lanes](hosts-and-lanes.md)
 - [The directory issues each era, and no server chooses a side](issued-eras.md)
 - [The JSON application: an incremental hash, and locks on paths](json-app.md)

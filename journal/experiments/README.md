@@ -10,6 +10,7 @@
 - [Drawing 2,000 ship visits in the browser while 2,000 edits a second arrive](chart-rendering.md)
 - [Cheaper delivery: flat tables, packed clients, and a plan that is edited in place](cheaper-delivery.md)
 - [Cheaper moves: four entries, three rounds, and a window of their own](cheaper-moves.md)
+- [The Java client on Jackson and Netty's codec](client-on-libraries.md)
 - [The cost of an edit on a board that is not in the CPU cache](cold-boards.md)
 - [Choosing the garbage collector, the heap size and the JIT options](collector.md)
 - [A simulator in which work takes time](cost-model.md)
