@@ -224,6 +224,11 @@ final class StoredLedger implements Ledger {
     carrier.evacuator().evacuate(this, ifUnreadable);
   }
 
+  /** Returns whether its base is a {@link FrameList}. */
+  boolean isListed() {
+    return contents.isListed();
+  }
+
   /**
    * Makes sure that the frames are listed after the oldest segment, and returns the items that
    * begin in it. It returns none if there is no room for the list.

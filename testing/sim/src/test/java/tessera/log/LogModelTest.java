@@ -149,6 +149,7 @@ final class LogModelTest {
       for (int step = 0; step < STEPS; step++) {
         change(random.nextInt(LEDGERS));
         disturb();
+        noteEvacuations();
         if (random.nextInt(crashOneIn) == 0) {
           crash();
         }
@@ -202,6 +203,13 @@ final class LogModelTest {
       } else {
         ledger(id).carryForward(() -> metDamage.add(id));
       }
+    }
+
+    /** A full disk evacuates ledgers unasked, and damage to a listed frame cuts the ledger off. */
+    private void noteEvacuations() {
+      IntStream.range(0, GROUPS)
+          .filter(id -> ((StoredLedger) ledger(id)).isListed())
+          .forEach(metDamage::add);
     }
 
     private void writePiece(int id) {
