@@ -18,7 +18,7 @@ A consumer that stores its cursor with its rows must miss and repeat nothing, on
 ## Details that matter
 
 - **An empty page needs a survey that began after the request.** Otherwise "nothing new" could predate an edit that the consumer has seen confirmed.
-- **Each server that is asked keeps its own table of heads,** and surveys only while it is asked, every 25 to 500 ms by the fleet's size. One keeper for each zone would save messages with many consumers, but adds a hop and a failover. Labels travel only when their digest changes.
+- **A keeper surveys only while it is asked,** every 25 to 500 ms by the fleet's size. At first each server that was asked made its own survey, which saved a hop and a failover. [Under load](../runs/readers-under-load.md) that cost too much, and one keeper now does it for its zone. Labels travel only when their digest changes.
 - **A `jump` passes over the edits that a loss has renumbered.** They were applied under their old numbers, so a replay under the new ones gave another hash (seed 1004 of `FeedSwarmTest`). Most were passed over anyway, for want of a base before them. They are recognised by the step of one that follows them, which a backup keeps too.
 - **`undeleted` follows the edits,** like `deleted`, because only the latest condition is known.
 - **Search takes candidates from the survey, confirms them with default reads, and repeats until two rounds agree.** One round can see a moving ship twice or not at all.
@@ -37,4 +37,4 @@ Five servers shared three cores, without the optimising compiler. Each board had
 | From a confirmed edit to a waiting consumer | 10–75 | 28–162 | 2,000 |
 | Reading the whole feed from the start | 66–101 | 2,000–2,800 | |
 
-The cursor of 3,000 boards had 8.9 kB. A command adds about a second, mostly to start Java. We have not measured these under load.
+The cursor of 3,000 boards had 8.9 kB. A command adds about a second, mostly to start Java. [The runs under load](../runs/readers-under-load.md) came later.

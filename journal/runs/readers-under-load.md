@@ -1,3 +1,44 @@
 # The feed, the past, the listing and search under load
 
 `./tessera bench --workload readers` offers half the peak, and beside it `./tessera bench read` takes its steps. `readers-large` has boards of ten times the size. Each step's line gives what the readers waited, and what the edits did.
+The readers use the Java client, and check each answer: a consumer gets every `seq` once, and a past state has the hash of its edit.
+
+## What a profile showed, and what we changed
+
+Three servers, the generator and the readers shared three cores, with 2,000 boards and 4,500 edits a second. Such a machine is saturated, so only the shares of a profile mean much.
+
+| Found | Change | Rejected |
+| --- | --- | --- |
+| Surveys were half of what the feed cost the lanes. Each server that had a consumer made its own, so nine servers would look at all 88,000 replicas 18 times a second. | The first keeper of a zone surveys for all its servers (`KeeperChoice`). Any other stands in if that one refuses or is slow. | A longer gap between surveys, which adds to every lag and twice to every search. Sharing a pass between surveys, which needs them to wait for each other. |
+| A turn took one slice of each survey, of 512 replicas or 2 MB of calls, and served all waiting consumers at once. An edit waits for several turns. | Steps are about a third of that size, and a turn takes one more for each 0.5 ms that the last one took (`Slices.takeSteps`). | One small step in each turn. At turns of 2 ms a search would need most of a second for each round. |
+| Each consumer's part was selected by two globs and a CRC of every name. | A row keeps its hash, and that is tried first. | |
+| A read of a few recent edits decompressed a block of 128 KB once their batch was written, which at the peak is within a second. | The written batch stays readable until its memory is needed again. That takes no more heap. | Letting every reader use it. `HistoryCopyTest` showed that an idle server then does not notice that its newest file was deleted, so only the feed does. Skipping the archive's thread too, which changed the order of callbacks. |
+| A page of up to 4 MB was encoded on an event loop that also carries edits. | A worker encodes it. | |
+| A search decoded every vessel's name. | It compares bytes first. | An index, which every edit would pay for. |
+| Two fifths of a replay of the largest board measured notes that had not changed. | An amendment measures only what it changes. Live edits gain the same. | Closer bases, at 12 MB each. |
+
+These changes were not timed one by one. A zone's one keeper has a price: where only its own links are broken, the whole zone is told that the boards behind them are `unavailable`.
+
+With that keeper paused for 5 s under load, the longest lag was 1.9 s. With it killed and restarted, it was 1.4 s. No edit was missed or repeated, and no board was called unavailable. Searches just after the restart took 1.2 s in the median, and one of twelve took 1.56 s.
+
+## Each interface
+
+Five servers shared three cores on a busy machine, without other load. The board had 75 calls and 3,000 edits. Times are median / slowest, in ms.
+
+| | HTTP | TypeScript | Java | command | page |
+| --- | --- | --- | --- | --- | --- |
+| A past state | 17 / 30 | 9 / 16 | 15 / 102 | 974 / 1,087 | 90 / 126 |
+| A diff to it | 19 / 39 | 13 / 21 | | 885 / 947 | 108 / 145 |
+| CSV | 7 / 28 | 5 / 10 | | 925 / 1,016 | |
+| The list | 1 / 30 | 2 / 10 | 8 / 26 | 947 / 1,087 | 62 / 109 |
+| A search | 53 / 95 | 52 / 56 | 52 / 71 | 969 / 1,154 | 332 / 360 |
+| The feed from its start | 46 / 119 | 48 / 60 | | 1,185 / 1,218 | |
+
+The HTTP column came first, and so includes the servers' warming up. The page waits 250 ms for typing to pause before it searches.
+
+A command's second is the largest gap, and stays. In a checkout, 0.2 s pass before Java has started. We guessed that the server's class archive would save most of the rest, but it gave 0.91 and 1.06 s against 0.98 and 1.33, since Java then loads all of its 11,600 classes. Commands would need an archive of their own.
+
+## A wrong answer that these tests found
+
+The changes gave `FeedSwarmTest` other schedules, and its seed 91 failed. After an accepted loss, a move that is dated before the loss asks its other boards whether they have it. Meanwhile its client had sent it again with the present time, and that attempt was committed.
+The first was then told that the move was partly lost, although it was whole. The decider now looks at its own decisions once more, behind a barrier. `LostOutcomesTest` has the scenario.
