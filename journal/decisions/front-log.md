@@ -67,7 +67,8 @@ was wrong. Switches in nine running servers gave these windows of 4 s, as p50/p9
 Four more runs had a starved host. Polling was the best there too at 75,000/s (3.8/25 and 6.0/47), and unpaced lanes twice fell
 seconds behind at 30,000/s, once while they polled.
 
-So lanes with cores of their own use `io_submit` (`PolledWriter`), on Java 22, x86-64, and ext4 or XFS. All others keep the thread.
+**This was [taken out again](../experiments/writer-beside-the-lanes.md),** for the two faults at the end of this paragraph.
+Lanes with cores of their own used `io_submit` (`PolledWriter`), on Java 22, x86-64, and ext4 or XFS. All others keep the thread.
 A polled write is followed by a check of the file's inode and size, and anything unusual is repeated by the thread. It does not
 notice a file that is overwritten in place, which a start would then find as a gap. `io_submit` blocks on a frozen file system,
 and peers then see a paused lane.

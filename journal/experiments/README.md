@@ -46,3 +46,4 @@
 - [An edit of the TypeScript client has one stage](stages-of-an-edit.md)
 - [Why 150,000 edits a second collapsed on one machine](the-peak-on-one-machine.md)
 - [Waiting for a spare segment](waiting-for-a-spare.md)
+- [Who writes the front log, and what the slowest edits wait for](writer-beside-the-lanes.md)

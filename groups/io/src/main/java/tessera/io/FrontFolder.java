@@ -23,7 +23,10 @@ import tessera.runtime.Front;
  * begin a write, since even an asynchronous one blocks on a frozen file system.
  */
 public final class FrontFolder implements AutoCloseable {
-  private static final String NAME = "front";
+  /** The name of the thread that writes it. */
+  public static final String WRITER = "log-writer-f";
+
+  static final String NAME = "front";
 
   private final Object lock = new Object();
   private final FileDisk files;

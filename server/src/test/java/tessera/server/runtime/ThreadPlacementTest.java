@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.io.FrontFolder;
 import tessera.io.ThreadPriority;
 
 final class ThreadPlacementTest {
@@ -34,6 +35,14 @@ final class ThreadPlacementTest {
                 .map(thread -> placement.coresOf(thread).toString())
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void theFrontLogIsWrittenOnTheLanesCores() {
+    var placement = new ThreadPlacement(CpuList.parse("4-6"), 2);
+
+    assertThat(placement.coresOf(FrontFolder.WRITER)).hasToString("4,5");
+    assertThat(placement.priorityOf(FrontFolder.WRITER)).contains(ThreadPriority.URGENT);
   }
 
   @Test
