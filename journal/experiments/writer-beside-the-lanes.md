@@ -42,6 +42,7 @@ In these rows the lanes polled until the shared cores were 85% busy. We kept the
 - **Not the collector.** Pinned servers were paused for 0.15% of the time at 30,000/s, and for 0.35% at 75,000. Edits over 12 ms were 0.12% at 30,000/s. The p99 lies among those of 4 to 12 ms, which waited a little longer in every stage: 1.8 ms for the disk, 1.6 for another member and 1.1 for the gateway.
 - **Zeros** were 96 of the 458 MB that nine servers wrote in a second at 75,000/s. They hardly show here, but decide the peak. `fallocate` now replaces them while a log is behind the front log, on Java 22 or later. Three servers on a journalled ext4 were shut down four times without a flush, with up to 15 of 16 segments made that way, and lost nothing.
 - **A file's time costs a third request.** On ext4 without a journal, a sync also writes the inode whenever the clock has ticked. A program cannot turn that off.
+- **The front log's lock,** on crowded cores. A lane woke the writer while it held the lock, and lost its core. That call was in an eighth to a quarter of the samples of long turns, so the writer is now woken afterwards. The gain was not measured by itself.
 
 ## Unpinned servers: not solved
 

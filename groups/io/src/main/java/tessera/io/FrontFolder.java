@@ -32,7 +32,7 @@ public final class FrontFolder implements AutoCloseable {
   private final FileDisk files;
   private final FrontLog log;
 
-  /** What the completion that holds the lock has left to do without it. */
+  /** What the thread that holds the lock has left to do without it. */
   private List<Runnable> afterUnlock = new ArrayList<>();
 
   /**
@@ -61,10 +61,18 @@ public final class FrontFolder implements AutoCloseable {
     List<Runnable> rest;
     synchronized (lock) {
       completion.run();
-      rest = afterUnlock;
-      afterUnlock = new ArrayList<>();
+      rest = takeAfterUnlock();
     }
     rest.forEach(Runnable::run);
+  }
+
+  private List<Runnable> takeAfterUnlock() {
+    if (afterUnlock.isEmpty()) {
+      return List.of();
+    }
+    List<Runnable> rest = afterUnlock;
+    afterUnlock = new ArrayList<>();
+    return rest;
   }
 
   /** Rests on the writer's thread, which has nothing else to do meanwhile. */
@@ -76,7 +84,8 @@ public final class FrontFolder implements AutoCloseable {
 
     @Override
     public void write(long file, int offset, byte[] buffer, int length, Runnable synced) {
-      files.writeFrom(file, offset, buffer, length, synced);
+      // The writer may take its waker's core, and the other logs would then wait for the lock.
+      afterUnlock.add(() -> files.writeFrom(file, offset, buffer, length, synced));
     }
 
     @Override
@@ -138,16 +147,19 @@ public final class FrontFolder implements AutoCloseable {
 
     @Override
     public void releaseAll() {
-      synchronized (lock) {
-        lane.releaseAll();
-      }
+      complete(lane::releaseAll);
     }
 
     @Override
     public long add(int length, int changes, Consumer<ByteBuffer> source) {
+      long serial;
+      List<Runnable> rest;
       synchronized (lock) {
-        return lane.add(length, changes, source);
+        serial = lane.add(length, changes, source);
+        rest = takeAfterUnlock();
       }
+      rest.forEach(Runnable::run);
+      return serial;
     }
   }
 
