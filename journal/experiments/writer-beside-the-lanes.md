@@ -35,7 +35,7 @@ Switches changed every 2 s in running servers on 32 cores (AMD EPYC), in random 
 | the gateways and logs too | 2.83/10 | 0.69 | 596 | 8.7/85 |
 
 In these rows the lanes polled until the shared cores were 85% busy. We kept the limit of 75%, so that nothing new polls near saturation.
-**The thread does not win all of the difference back,** and polling still raises the CPU at low rates. Direct writes gained too little to give up the check of a file's content.
+**The thread does not win all of the difference back,** and polling still raises the CPU at low rates. In `stalled-disk`, three pinned servers at 1,000 edits/s now have a longest wait of 0.42 s. Direct writes gained too little to give up the check of a file's content.
 
 ## What the slowest edits wait for
 
