@@ -13,6 +13,7 @@
 - [800 servers under faults](eight-hundred-servers-under-faults.md)
 - [Measuring each kind of fault on real processes under load](failures-of-scale.md)
 - [Figures of the manual for commits before the front log](figures-before-the-front-log.md)
+- [The fixes of release 7e778559](fixes-of-7e778559.md)
 - [How a server's costs grow with the fleet, up to 3,200 servers](fleet-at-scale.md)
 - [What the changes for the fleet bought on real machines](fleet-on-real-machines.md)
 - [Measuring many phases of one run on a fleet](fleet-runs.md)

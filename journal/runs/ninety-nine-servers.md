@@ -27,3 +27,24 @@ Two round trips and a sync took 3 to 11 ms, depending on the load machine. The h
 Without the zone, all of its boards needed it. Each change of a roster stops a working board until its members have taken their steps, and that server installed only 15 views in the five seconds in which it caught up on its new boards. 55 of its 89 boards stood still for 8 s, and moves spread doubt through its cell.
 
 The front log did not shorten a typical edit here. It waited 1.5 ms for its own disk and 3.9 ms for another member, against 1.6 and 3.3 on [800 servers without it](where-the-time-goes.md). The lane still waited for its core half as long again as it ran.
+
+## The second run
+
+`0dd375a24` gives a slow server no stand-ins, spreads the roster changes that need it over 8 s, sheds the work of a server that is far busier than its neighbours, and tells clients to leave it. It had the same load and faults, on other machines, which lost 9% of their time to the hypervisor instead of 5%.
+
+**The two misses shrank, and returns got worse.** The recorder again found no broken promise. The figures cover only two of the five load machines, or 41% of the edits, because we gave the others back before we had their results. The longest waits may therefore have been longer.
+
+| longest wait | limit | first run | second run |
+| --- | ---: | ---: | ---: |
+| calm, with the p99 of quiet boards | 75 ms | 0.8 s; 63 ms | 0.6 s; 60 ms |
+| one server loses power | 1 s | 0.9 s | **1.5 s** |
+| it returns | | 1.3 s | 4.3 s |
+| a narrow link | 3 s | **4.3 s** | 0.7 s |
+| a throttled server, with the p99 | | 1.6 s; 362 ms | 0.5 s; 63 ms |
+| a zone is cut off, and gets its stand-ins | 5 s | **12.6 s** | 3.3 s |
+| another server loses power | no operator | 0.9 s | 1.1 s |
+| the zone returns | 5 s | 3.0 s | **7.0 s** |
+| all lose power: the backlog is gone after | 60 s | 53 s | 39 s |
+
+In the second run the single server started 10 s later, so stand-ins had taken its places. Its clients waited while it set its old replicas aside. The long waits after the zone's return were of single boards, 15 to 25 s after it, while the rosters changed back. Neither has been traced.
+Servers shed their work 324 times, and 241 of those were for time that the hypervisor withheld.
