@@ -34,6 +34,7 @@
 - [Nine servers, before and after one sync, lanes and the archive](nine-servers-measured-again.md)
 - [99 servers of one core, through every fault](ninety-nine-servers.md)
 - [Recovering on one core: a zone that returns, and a loss of power](one-core-recovery.md)
+- [Beside the peers, after the front log](peers-after-the-front-log.md)
 - [How fast a history is copied](rate-of-a-history-copy.md)
 - [The feed, the past, the listing and search under load](readers-under-load.md)
 - [An independent test of the past, diffs, labels, the feed, search and the policy](the-six-additions-as-a-user.md)
