@@ -12,6 +12,8 @@ import java.util.function.Function;
  * MalformedException}, and never an allocation larger than the input warrants.
  */
 public final class Decoder {
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private final byte[] buffer;
   private final int end;
   private int offset;
@@ -26,7 +28,31 @@ public final class Decoder {
     this.end = offset + length;
   }
 
+  /** Most numbers take one byte, and that case is small enough to be inlined everywhere. */
   public long number() {
+    return offset < end && buffer[offset] >= 0 ? buffer[offset++] : longNumber();
+  }
+
+  private long longNumber() {
+    if (remaining() >= Long.BYTES) {
+      long word = (long) Encoder.FIXED64.get(buffer, offset);
+      long lastBytes = ~word & CONTINUATION_BITS;
+      if (lastBytes != 0) {
+        offset += (Long.numberOfTrailingZeros(lastBytes) + 1) / Byte.SIZE;
+        return joinSevens(word & (lastBytes ^ (lastBytes - 1)));
+      }
+    }
+    return numberByBytes();
+  }
+
+  /** Closes the gaps between the low seven bits of each byte, without a branch to mispredict. */
+  private static long joinSevens(long word) {
+    word = (word & 0x007f007f007f007fL) | (word & 0x7f007f007f007f00L) >>> 1;
+    word = (word & 0x00003fff00003fffL) | (word & 0x3fff00003fff0000L) >>> 2;
+    return (word & 0x000000000fffffffL) | (word & 0x0fffffff00000000L) >>> 4;
+  }
+
+  private long numberByBytes() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       require(1);

@@ -33,6 +33,14 @@ public final class Encoder {
 
   /** Writes a varint, with seven bits per byte. A negative number takes ten bytes. */
   public Encoder number(long value) {
+    if (value >>> 7 != 0 || size == buffer.length) {
+      return longNumber(value);
+    }
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  private Encoder longNumber(long value) {
     reserve(10);
     byte[] bytes = buffer;
     int at = size;
