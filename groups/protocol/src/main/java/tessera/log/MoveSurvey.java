@@ -9,15 +9,13 @@ final class MoveSurvey {
   private static final int LEDGERS_PER_STEP = 64;
 
   private final List<StoredLedger> ledgers;
-  private final SegmentPins pins;
   private final Supplier<MoveCosts> newCosts;
   private MoveCosts costs;
   private int next;
 
   /** The list may grow during a survey. */
-  MoveSurvey(List<StoredLedger> ledgers, SegmentPins pins, Supplier<MoveCosts> newCosts) {
+  MoveSurvey(List<StoredLedger> ledgers, Supplier<MoveCosts> newCosts) {
     this.ledgers = ledgers;
-    this.pins = pins;
     this.newCosts = newCosts;
     this.costs = newCosts.get();
   }
@@ -25,7 +23,10 @@ final class MoveSurvey {
   /** Returns the costs if this step has completed a survey. */
   @Nullable MoveCosts step() {
     for (int end = Math.min(ledgers.size(), next + LEDGERS_PER_STEP); next < end; next++) {
-      pins.addMoveTo(costs, ledgers.get(next));
+      StoredLedger ledger = ledgers.get(next);
+      if (ledger.pinnedSegment != SegmentPins.NONE) {
+        ledger.addMoveTo(costs, ledger.pinnedSegment);
+      }
     }
     if (next < ledgers.size()) {
       return null;

@@ -64,7 +64,6 @@ public final class SegmentedLog implements Log {
     var survey =
         new MoveSurvey(
             inOrder,
-            pins,
             () -> new MoveCosts(tail.segmentBytes(), settings.batchBytes(), disk.writeUnitBytes()));
     segments = new SegmentAllocator(disk, tail, settings, survey, this::wakeReclaimer, clock);
 

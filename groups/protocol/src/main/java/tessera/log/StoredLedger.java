@@ -50,6 +50,10 @@ final class StoredLedger implements Ledger {
    */
   private long oldestSegment;
 
+  // SegmentPins keeps these here, since a look-up would cost each survey several cache misses.
+  long pinnedSegment = SegmentPins.NONE;
+  long pinnedBytes;
+
   StoredLedger(
       long key,
       LedgerContents contents,
