@@ -25,13 +25,15 @@ final class EditTimes {
   /**
    * Returns the time for the next message, and first multicasts a correction if one is due.
    *
+   * @param live the members' clocks, as {@link MajorityClock#read} gives them
    * @param latestMillis what limits the time if too few clocks are known, as on a sole survivor
    */
-  long next(long agreedMillis, long latestMillis) {
+  long next(long[] live, long latestMillis) {
     Roster roster = board.group().roster();
     MajorityClock clocks = resources.majorityClock();
+    long agreedMillis = MajorityClock.agreedMillis(live, roster);
     long medianMillis =
-        agreedMillis == 0 ? clocks.medianOfAllMillis(roster) : clocks.medianMillis(roster);
+        agreedMillis == 0 ? clocks.medianOfAllMillis(roster) : clocks.medianMillis(live, roster);
     if (medianMillis == Timestamps.UNDATED) {
       return resources.format().number() >= Formats.DOUBTED_TIMES ? medianMillis : agreedMillis;
     } else if (agreedMillis == 0) {
