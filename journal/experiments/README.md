@@ -33,6 +33,7 @@
 - [A limit to measure against](limit-program.md)
 - [Congestion control that tolerates light packet loss](link-loss.md)
 - [One sync for each batch](one-sync.md)
+- [Orders in batches, and why an edit's cost has no large part left](orders-in-batches.md)
 - [Overlapping the cache misses of several groups](overlapping-misses.md)
 - [Admission control under overload](overload.md)
 - [Polling on a core of one's own](own-cores.md)
