@@ -1,6 +1,6 @@
 # The feed, the past, the listing and search under load
 
-`./tessera bench --workload readers` offers half the peak, and beside it `./tessera bench read` takes its steps. `readers-large` has boards of ten times the size. Each step's line gives what the readers waited, and what the edits did.
+`./tessera bench --workload readers` offers half the peak, and beside it `./tessera bench read` takes its steps. `readers-large` has boards with ten times the calls. Each step's line gives what the readers waited, and what the edits did.
 The readers use the Java client, and check each answer: a consumer gets every `seq` once, and a past state has the hash of its edit.
 
 ## What a profile showed, and what we changed
@@ -20,6 +20,24 @@ Three servers, the generator and the readers shared three cores, with 2,000 boar
 These changes were not timed one by one. A zone's one keeper has a price: where only its own links are broken, the whole zone is told that the boards behind them are `unavailable`.
 
 With that keeper paused for 5 s under load, the longest lag was 1.9 s. With it killed and restarted, it was 1.4 s. No edit was missed or repeated, and no board was called unavailable. Searches just after the restart took 1.2 s in the median, and one of twelve took 1.56 s.
+
+## The figures on three saturated cores
+
+No run has yet been made on nine servers with 20,000 boards. These are single runs with four consumers, on a machine whose other cores were overloaded, so they show neither a gain nor that a limit holds. Times are p50 / p99, in ms.
+
+| | before, 2,000 boards | after, 2,000 boards | after, 200 large boards | limit |
+| --- | --- | --- | --- | --- |
+| Edits a second | 4,500 | 4,500 | 2,250 | |
+| The feed's lag | 130 / 419 | 155 / 444 | 176 / 409 | 2,000 |
+| Edits in the calm | 6 / 39 | 8 / 49 | 18 / 70 | |
+| Edits during a catch-up | 10 / 68 | 19 / 87 | 49 / 151 | 1.2 times the calm |
+| A past state | 28 / 139 | 45 / 185 | 87 / 395 | 100 |
+| A page of the list | 13 / 44 | | 15 / 50 | 200 |
+| A search for one call | 233 / 482 | 270 / 589 | 197 / 776 | 1,500 |
+| A search that every board matches | 265 / 910 | | 828 / 2,148 | 1,500 |
+| A past state of the largest board | 836 / 2,082 | | 1,050 / 1,977 | 2,000 |
+
+The middle column lacks the changes to names and notes. Nothing paces a consumer that catches up, so it slows the edits wherever the servers have no time to spare.
 
 ## Each interface
 
