@@ -11,16 +11,20 @@ import static tessera.sim.fleet.SimulatedFleet.I;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.PastRequest;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.control.fleet.FleetSettings;
 import tessera.directory.BoardEntry;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -136,6 +140,21 @@ class StandInTest extends FleetScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a drained absentee does not return to the roster, and lends nothing from outside it",
+      withExceptions = Violation.class)
+  void anAbsenteeWithTheLastHistoryGivesItBackWhileItIsDrained() {
+    ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
+    order(new Command.Drain(absentee), A);
+    fleet.runFor(HALF_A_MINUTE);
+    fleet.restart(absentee);
+    fleet.runFor(Duration.ofMinutes(2));
+
+    Answer page = ask(new Request.History("b0", 0, 1), A);
+    Violation.require(page instanceof Answer.Edits, "the history can be read", "%s", page);
+  }
+
+  @Test
   void anAbsenteeWithTheLastHistoryIsNeitherReplacedNorResizedAway() {
     ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
     assertThat(ask(new Command.Resize("b0", 4), A)).isInstanceOf(Answer.Refused.class);
@@ -156,6 +175,24 @@ class StandInTest extends FleetScenario {
     await(
         () -> status(A).changes().isEmpty() && !requireNonNull(status(A).lostHistory()).isEmpty());
     assertThat(entry().regulars()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server erases the history of a board to which it is not expected back",
+      withExceptions = Violation.class)
+  void thatHistoryIsNotErasedIfTheRemovedServerReturns() {
+    ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
+    order(new Command.Remove(absentee), A);
+    await(() -> status(A).changes().isEmpty());
+
+    fleet.restart(absentee);
+    fleet.runFor(Duration.ofMinutes(20));
+
+    Answer page = ask(new Request.History("b0", 0, 1), A);
+    boolean isKept =
+        status(A).keptCopies().stream().anyMatch(it -> Objects.equals(it.historyAfter(), 0L));
+    Violation.require(page instanceof Answer.Edits || isKept, "no last copy is erased", "%s", page);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -91,9 +92,9 @@ final class AllClearTest extends HistoryScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void aServerThatReturnsEmptyAfterARepairIsReadyOnlyWhenTheRepairHasTheHistory(
-      boolean hasStandIn) {
+      boolean hasStandIn, boolean awaitsDirectory) {
     FleetSettings settings = FleetSettings.DEFAULT;
     FleetSettings onlyRepairs = settings.withStandInsAfter(settings.replaceAfterNanos());
     begin(THREE.withSmallSettings().with(hasStandIn ? settings : onlyRepairs));
@@ -109,13 +110,15 @@ final class AllClearTest extends HistoryScenario {
       fleet.runFor(ofSeconds(1));
     }
     assertThat(board.roster()).doesNotContain(lost);
-    // The directory is behind the narrow links too, and must hear of the roster first.
-    fleet.runUntil(
-        () ->
-            !requireNonNull(fleet.server(A).directory().board("not-pinned"))
-                .roster()
-                .contains(lost));
-    assertThat(hasStandIn ? status().absentees() : status().copying()).isNotEmpty();
+    // The directory is behind the narrow links too, and may not have heard of the roster yet.
+    if (awaitsDirectory) {
+      fleet.runUntil(
+          () ->
+              !requireNonNull(fleet.server(A).directory().board("not-pinned"))
+                  .roster()
+                  .contains(lost));
+      assertThat(hasStandIn ? status().absentees() : status().copying()).isNotEmpty();
+    }
 
     fleet.restart(lost);
     for (int polls = 0; polls < 3_000 && !fleet.server(lost).isReady(); polls++) {

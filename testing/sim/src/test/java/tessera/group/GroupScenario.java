@@ -44,7 +44,12 @@ abstract class GroupScenario {
 
   /** Leaves the board at rest in its first view, with D as its current and preferred sequencer. */
   void begin(FleetLayout layout) {
-    begin(SimulatedFleet.withSeed(SEED, layout), layout);
+    beginOnSeed(SEED, layout);
+  }
+
+  /** Works like {@link #begin}, for a scenario that shows a rare bug by trying many seeds. */
+  void beginOnSeed(long seed, FleetLayout layout) {
+    begin(SimulatedFleet.withSeed(seed, layout), layout);
   }
 
   /** Works like {@link #begin}, in the format of the latest release. */

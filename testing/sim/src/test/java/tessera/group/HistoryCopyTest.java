@@ -23,10 +23,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedServer;
@@ -128,6 +130,24 @@ final class HistoryCopyTest extends GroupScenario {
     assertThat(answerTo(request)).isInstanceOf(Answer.Edits.class);
     assertThat(fleet.server(F).isReady()).as("the copy has ended").isFalse();
     recover();
+  }
+
+  /** About one seed in twenty fails, and any change of timing picks others. */
+  @Test
+  @ExpectedToFail(
+      value = "a link sends every lost frame again before any new one, whatever their streams",
+      withExceptions = Violation.class)
+  void itDoesSoEvenAsTheCopyBegins() {
+    for (long seed = 1; seed <= 400; seed++) {
+      beginOnSeed(seed, THREE.withSmallSettings());
+      makeAHistory();
+      refillSlowly(F);
+
+      Answer page = answerTo(fleet.planner("ines").via(F).withAttempts(1).history(board, 38, 1));
+
+      Violation.require(page instanceof Answer.Edits, "a peer answers", "seed %d: %s", seed, page);
+      recover();
+    }
   }
 
   @Test
@@ -269,6 +289,10 @@ final class HistoryCopyTest extends GroupScenario {
 
   private void beginWithAHistory() {
     begin(THREE.withSmallSettings());
+    makeAHistory();
+  }
+
+  private void makeAHistory() {
     for (int edit = 0; edit < 40; edit++) {
       confirmVia(D, book("c", "B1", 0, 5), annotateWithNoise("c", 932, edit), cancel("c"));
     }

@@ -15,6 +15,8 @@ import static tessera.sim.world.RarePath.SNAPSHOTS_INSTALLED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -27,21 +29,25 @@ final class HistoryWithoutMajorityTest extends HistoryScenario {
   void theHistoryOutlivesADonorThatWasInReachForLong() {
     giveASnapshotToG();
 
-    assertThat(requireThatGCopiesTheHistory()).isGreaterThanOrEqualTo(EDITS);
+    requireThatGCopiesTheHistory(EDITS);
   }
 
-  @Test
-  void theHistoryIsCopiedThoughBothRestartAfterTheSnapshot() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theHistoryIsCopiedThoughBothRestartAfterTheSnapshot(boolean isDonorLate) {
     giveASnapshotToG();
+    long inSnapshot = board.on(G).seq();
     fleet.crash(D);
     fleet.runFor(ofSeconds(1));
     fleet.crash(G);
     fleet.restart(G);
-    fleet.runFor(AGES);
-    assertThat(fleet.server(G).metric("history_edits_lost_total")).isZero();
+    if (isDonorLate) {
+      fleet.runFor(AGES);
+      assertThat(fleet.server(G).metric("history_edits_lost_total")).isZero();
+    }
     fleet.restart(D);
 
-    requireThatGCopiesTheHistory();
+    requireThatGCopiesTheHistory(inSnapshot);
   }
 
   @Test
@@ -102,18 +108,17 @@ final class HistoryWithoutMajorityTest extends HistoryScenario {
         .isInstanceOf(Answer.Refused.class);
   }
 
-  private long requireThatGCopiesTheHistory() {
+  private void requireThatGCopiesTheHistory(long atLeast) {
     fleet.runFor(ofSeconds(30));
     assertThat(board.on(G).status()).isEqualTo(Group.Status.CATCHING_UP);
     long inState = board.on(G).seq();
-    assertThat(inState).isGreaterThan(EDITS / 2);
+    assertThat(inState).isGreaterThan(EDITS / 2).isGreaterThanOrEqualTo(atLeast);
 
     loseAllWhoMadeTheEdits();
 
     long kept = editsFromTheFirstUpTo(inState);
     Violation.require(kept >= inState, "the history is whole", "it has %d edits", kept);
     assertThat(status().lostHistory()).isEmpty();
-    return kept;
   }
 
   private void giveASnapshotToG() {
