@@ -53,7 +53,7 @@ final class Run {
   private static final double EDITS_PER_PINNED_THREAD = 7_500;
 
   /** A thread is full at about 24,000. Above this, none of the generator's cores can be spared. */
-  private static final double MOST_EDITS_PER_THREAD = 20_000;
+  private static final double MOST_EDITS_PER_THREAD = 23_000;
 
   /**
    * A stepped run stops at a step that ends with more than this many seconds' worth of edits
