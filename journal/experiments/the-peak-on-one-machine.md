@@ -37,9 +37,26 @@ Only the reserving is a clear gain. A smaller window kept the servers' queues sh
 ## The generator made it look worse
 
 - **A lean planner backed off once for each refused edit of a pipeline,** one after the other. The Java client gives those attempts up, and backs off once. So the busiest boards never caught up, and their p99 grew by almost a second each second, even after the load had fallen. It now does as the client does.
-- **Its five threads were full at 122,000 edits a second.** It now uses all six of its cores above 100,000, which carry about 142,000.
+- **Its five threads were full at 122,000 edits a second.** It now uses all six of its cores above 115,000, which carry about 142,000. They are then not pinned.
 
 Neither is a gain of the servers.
+
+## The old servers with the same generator
+
+On a third machine, the servers of `946b5ec5` and of `82ae4689` had the mended generator with six threads, and 20 s of warm-up. Each row is one run.
+
+| p50; p99 in ms | 110,000/s | 130,000/s | applied of 150,000, in two steps | `ordering` in the second, ms | withheld |
+| --- | --- | --- | --- | ---: | ---: |
+| old | 22; 248 | 114; 1,327 | 138, 124 | 67 | 9 |
+| new | 33; 586 | 246; 2,146 | 145, 139 | 7 | 15 |
+| new, with a gap under strain | 58; 1,008 | 721; 4,227 | 122, 131 | 6 | 92 |
+| that, with the gateways on the shared cores only | 17; 754 | 59; 819 | 140, 130 | 6 | 1 |
+
+- **Much of the collapse was the generator's.** The old servers still ran out of segments, but fell only to 124,000.
+- **Below the top rate the new servers were no better, and their tail was worse.** Their logs' threads took 1.6 to 2.7 cores instead of 0.6, and the archive 1.7 to 2.2 instead of 0.7. The lanes used to write the front log themselves.
+- **These tails are not explained.** At 100,000 a second the p99 was 150 to 1,500 ms while four to seven cores were idle. In the last row the servers' own stages add up to 13 ms at 110,000. So we suspect the unpinned generator, or the measuring script, but did not record the generator's lateness.
+
+[A gap of up to 3 ms on a strained lane's links](patches/gap-under-strain.diff) was also switched on and off in windows of 4 s. It saved a sixth of the datagrams, but at most 1% of the lanes' time for an edit, and was left out.
 
 ## The roofline
 
