@@ -38,6 +38,10 @@ final class Neighbourhood {
     double movablePercent = 0;
     double load = 0;
     for (HeartbeatMonitor taker : takers) {
+      // Only the other members of a group with heavy traffic can take its work.
+      if (Liveness.isReserved(ownLoad) && !Liveness.isReserved(taker.load())) {
+        continue;
+      }
       sparePercent += taker.vitals().sparePercent();
       movablePercent += taker.vitals().movablePercent();
       load += taker.load();
@@ -47,7 +51,9 @@ final class Neighbourhood {
         load == 0
             ? own.movablePercent()
             : Math.min(own.movablePercent(), movablePercent * ownLoad / load);
-    return sparePercent > neededPercent;
+    // Tokens go to any member, and not only to the few that may have time.
+    boolean areMostFull = median(Vitals::busyPercent) >= Vitals.SATURATED_PERCENT;
+    return sparePercent > neededPercent && !areMostFull;
   }
 
   /** Returns a figure's median on the other hosts that are alive, or more than any if none is. */

@@ -22,7 +22,7 @@ public record Vitals(int busyPercent, int diskMillis, int stolenPercent) {
    * An event loop that shares its core with the gateway and the kernel is this busy when that core
    * is full. One with a core of its own can do more, but then only by making edits wait.
    */
-  private static final int SATURATED_PERCENT = 70;
+  static final int SATURATED_PERCENT = 70;
 
   public boolean isSaturated() {
     return busyPercent >= SATURATED_PERCENT;
