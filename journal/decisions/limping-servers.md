@@ -49,3 +49,23 @@ The directory does not know who is slow. A board's members do, so they send the 
 Rations never began in these runs, because the server's input was full datagrams.
 
 **Doubt was not changed.** A board that has voted must wait for its decider, so any decider without a majority puts its partners in doubt. No simulated run showed more than a few such boards, and the cure here is that the limping server's boards keep their majority. A server that is too slow even for a follower's work still holds up the boards that need it, until they have stand-ins.
+
+## On real servers
+
+`0dd375a2` ran on 99 machines, whose hosts withheld 9% of the time. Against `946b5ec5`, a narrow link's longest wait fell from 4.3 to 0.7 s, a throttled server's p99 from 362 to 63 ms, and the wait when stand-ins began from 12.6 to 3.3 s.
+**Returns got worse.** Single boards waited 7 s about 20 s after a zone had healed, and 4.3 s when a server returned that stand-ins had replaced. Two servers asked for rations just before the first of those waits, but the cause was not found.
+
+Six one-core servers on a 32-core machine had Harborline's load for each. These are three runs:
+
+| | longest wait in the first 6 s | and after that |
+| --- | --- | --- |
+| 1 Mbit/s into one server | 1.9 s in each | 0.04 to 0.42 s |
+| one server stands still for 300 ms in each second | 0.34 to 0.37 s | 0.31 to 0.36 s |
+
+When all connections of 1,200 planners were reset, the longest wait was 1.5 to 1.8 s, against a target of 1 s. One of those runs had 1.5 s in its calm too. Nothing was changed for that.
+
+## A cascade that the small scenes missed
+
+With 48 servers at the full load, after a loss of power, the longest wait rose from 19 s to over 40 s, and the backlog did not clear. The members of the busiest board were far busier than the rest, and said that they were slow. Their clients then took that board's backlog to other servers, and 24 of them shed their work in turn.
+A server that is only busy therefore no longer sends its clients away for all boards. It passes its tokens on, and its hints stay among a board's members. With clients that ignored the flag, 4,000 edits waited after 21 s, against 4,600 without the rule and 10,300 with both. The final form, which drops the flag for that one cause, was not run on this scene.
+Without the rule, the stand-ins beside a limping server cost 3.6 s again, so it stays.

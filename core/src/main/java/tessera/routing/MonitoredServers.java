@@ -124,9 +124,8 @@ public final class MonitoredServers {
     return !liveness.hasRoom(server);
   }
 
-  /** A server that is stopping has its own way to do that, which lets their requests end first. */
   boolean sendsClientsAway() {
-    return liveness.isShedding() && !liveness.isLeaving();
+    return liveness.sendsClientsAway();
   }
 
   public boolean isSlow(ServerId server) {

@@ -59,8 +59,8 @@ public interface Liveness {
     return false;
   }
 
-  /** Returns whether this server sheds its work because it is about to stop. */
-  default boolean isLeaving() {
+  /** Returns whether this server's clients should use other servers for all of their boards. */
+  default boolean sendsClientsAway() {
     return false;
   }
 
