@@ -140,8 +140,9 @@ public sealed interface BackupRequest extends Request {
   /** A default read without the state. The answer is {@link Answer.Marked}. */
   record Mark(String board) implements Export {
     /**
-     * The answer to a command of disk format 7 or earlier, which is known by naming no cluster. It
-     * may misread the watermarks, and save a file that nothing can restore.
+     * The answer to a command from before 7e778559, which is known by not asking for kept copies.
+     * It may misread the watermarks, or save an unread copy without its app. Nothing can restore
+     * such a file.
      */
     public static final Answer COMMAND_TOO_OLD =
         new Answer.Invalid(

@@ -51,6 +51,14 @@ final class BackupRoutingTest {
     assertThat(server.requests).hasSize(1);
   }
 
+  /** Every backup marks its boards. That of 4ee577bd names its cluster, and no {@code copies}. */
+  @Test
+  void norDoesOneThatWouldSaveAnUnreadKeptCopyWithoutItsApp() throws Exception {
+    assertThat(server.admin().send("POST", "/v1/archival?cluster=c1", "\2\5north").toString())
+        .contains("too old");
+    assertThat(server.requests).isEmpty();
+  }
+
   @Test
   void aServerOfAnotherClusterShowsNeitherItsReplicasNorItsAuditLog() throws Exception {
     for (String route : List.of("/v1/replicas", "/v1/audit")) {

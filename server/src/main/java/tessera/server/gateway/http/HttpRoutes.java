@@ -518,7 +518,7 @@ public final class HttpRoutes {
       }
       Function<Reply, FullHttpResponse> show =
           reply -> HttpResponses.encoded(request, forCommand(reply.answer()));
-      if (request instanceof BackupRequest.Mark && !query.containsKey("cluster")) {
+      if (request instanceof BackupRequest.Mark && !query.containsKey("copies")) {
         respond(HttpResponses.encoded(request, BackupRequest.Mark.COMMAND_TOO_OLD));
       } else {
         inNamedCluster(show, () -> administer(bearer, request, message, show));
