@@ -56,6 +56,11 @@ final class Neighbourhood {
     return sparePercent > neededPercent && !areMostFull;
   }
 
+  /** Until an upgrade is finalized they do not, and all of them then seem idle. */
+  boolean tellVitals() {
+    return neighbours.stream().anyMatch(HeartbeatMonitor::tellsVitals);
+  }
+
   /** Returns a figure's median on the other hosts that are alive, or more than any if none is. */
   int median(ToIntFunction<Vitals> figure) {
     int[] theirs =

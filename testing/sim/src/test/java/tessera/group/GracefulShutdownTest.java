@@ -31,6 +31,26 @@ final class GracefulShutdownTest extends GroupScenario {
     recover();
   }
 
+  /** In a rolling restart, the two servers before this one may both still be warming up. */
+  @Test
+  void theTokenGoesToASlowMemberIfThereIsNoOther() {
+    begin(THREE);
+    confirmVia(D);
+    List.of(E, F).forEach(fleet::pause);
+    fleet.runFor(ofSeconds(1));
+    List.of(E, F).forEach(fleet::resume);
+    fleet.runFor(ofSeconds(1));
+    assertThat(List.of(E, F)).allMatch(it -> fleet.server(it).metric("slow") == 1);
+    assertThat(board.hasSequencer(D)).isTrue();
+    long views = count(E, VIEWS_INSTALLED);
+
+    assertThat(timeToStop(D)).isLessThan(PROMPTLY);
+
+    assertThat(timeOf(() -> confirmVia(E))).isLessThan(MOMENT);
+    assertThat(count(E, VIEWS_INSTALLED)).isEqualTo(views);
+    recover();
+  }
+
   @Test
   void aFollowerThatIsNotYetBackInTheViewIsWaitedFor() {
     begin(THREE);

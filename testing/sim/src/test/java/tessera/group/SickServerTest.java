@@ -54,6 +54,22 @@ final class SickServerTest extends GroupScenario {
     assertThat(fleet.servers()).allMatch(server -> server.metric("slow") == 0);
   }
 
+  /** Until an upgrade is finalized, heartbeats do not say how the others fare. */
+  @Test
+  void nobodyIsComparedWithServersThatTellNothing() {
+    beginOnRelease(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+
+    saturated = fleet.serverIds();
+    keepBusy(ofSeconds(4), 10);
+    assertThat(fleet.servers()).allMatch(server -> server.metric("slow") == 0);
+
+    saturated = List.of();
+    fleet.servers().forEach(server -> server.disk().slowDown(100 * MILLIS));
+    keepBusy(ofSeconds(4), 10);
+    assertThat(fleet.servers()).allMatch(server -> server.metric("slow") == 0);
+  }
+
   @Test
   void oneSlowSyncMakesNobodySlow() {
     begin(THREE);

@@ -12,9 +12,6 @@ public enum ShutdownImpact {
    * another member is catching up.
    */
   PASSING,
-  /**
-   * Too few of the other servers are alive, or all of them are slow or leaving too. Waiting will
-   * not help.
-   */
+  /** Too few of the other servers are alive, or all are stopping too. Waiting will not help. */
   LASTING
 }

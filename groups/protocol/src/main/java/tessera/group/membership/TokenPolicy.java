@@ -102,7 +102,10 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
     boolean isSettled = true;
     for (GroupPeer peer : components.peers().all()) {
       boolean replacesSlowSequencer =
-          self.isShedding() && (peer.isSteady() || (!peer.isSlow() && !hasSteadyTaker()));
+          self.isShedding()
+              && (peer.isSteady()
+                  || (!peer.isSlow() && !hasSteadyTaker())
+                  || (self.isStopping() && !peer.isStopping() && !hasTakerThatIsNotSlow()));
       if (isEligible(peer)
           && ((mustGo && !(peer.isSlow() && hasTakerThatIsNotSlow()))
               || replacesSlowSequencer

@@ -216,7 +216,7 @@ public final class NeighbourTable {
     }
 
     boolean isStopping() {
-      return liveness.isStopping(server);
+      return server.equals(self.server()) ? liveness.isLeaving() : liveness.isStopping(server);
     }
 
     boolean isSlow() {
