@@ -232,7 +232,7 @@ class BoardMemoryTest {
   void aLogInTheWorstOrderIsReplayedAboutAsFastAsOneInTheBest() {
     long bestNanos = costOfReplay(neighbour("0"), false);
 
-    assertThat(costOfReplay(replica, true)).isLessThan(10 * bestNanos);
+    assertThat(costOfReplay(replica, true)).isLessThan(4 * bestNanos);
   }
 
   /** Returns processor time, which only a comparison makes independent of the machine. */

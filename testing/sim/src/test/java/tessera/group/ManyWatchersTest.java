@@ -14,7 +14,7 @@ import tessera.api.Service;
 class ManyWatchersTest extends GroupScenario {
   private static final int WATCHERS = 200_000;
 
-  /** A scan for each watcher would make that hundreds of times as costly as opening them. */
+  /** That costs about a tenth of opening them, and far more with a scan for each watcher. */
   @Test
   void cancellingAWatchDoesNotScanTheOthers() {
     begin(THREE);
@@ -35,6 +35,6 @@ class ManyWatchersTest extends GroupScenario {
 
     latestFirst.forEach(Service.Watch::cancel);
 
-    assertThat(threads.getCurrentThreadCpuTime() - before).isLessThan(3 * (before - beforeOpening));
+    assertThat(threads.getCurrentThreadCpuTime() - before).isLessThan(before - beforeOpening);
   }
 }

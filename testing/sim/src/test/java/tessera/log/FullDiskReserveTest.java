@@ -56,6 +56,7 @@ final class FullDiskReserveTest {
     rig.settle();
     rig.disk.setCapacity(rig.disk.usedBytes());
 
+    assertThat(rig.log.reserve(SEGMENT_BYTES / 2)).isTrue();
     assertThat(rig.log.reserve(8L * SEGMENT_BYTES)).isFalse();
     assertThat(rig.log.reserveForMove(8L * SEGMENT_BYTES)).isTrue();
   }
