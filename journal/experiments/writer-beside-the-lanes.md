@@ -35,6 +35,7 @@ Switches changed every 2 s in running servers on 32 cores (AMD EPYC), in random 
 | the gateways and logs too | 2.83/10 | 0.69 | 596 | 8.7/85 |
 
 In these rows the lanes polled until the shared cores were 85% busy. We kept the limit of 75%, so that nothing new polls near saturation.
+The only run of the final code had a host that withheld 450 s, so its waits say nothing. Without and with polling, an edit took 526 and 700 µs at 30,000/s, 274 and 279 at 75,000, and 199 and 196 at 110,000.
 **The thread does not win all of the difference back,** and polling still raises the CPU at low rates. In `stalled-disk`, three pinned servers at 1,000 edits/s now have a longest wait of 0.42 s. Direct writes gained too little to give up the check of a file's content.
 
 ## What the slowest edits wait for
@@ -55,6 +56,8 @@ They had 3.3/32 and 3.5/26 at 30,000/s, and 18/159 at 75,000. At 30,000/s their 
 | waiting for a core | That was a twentieth of those turns. Priorities changed nothing. |
 | G1's refinement on the lanes | It took at most 13 ms between two collections, on another machine. |
 | pacing that ignores the other servers | Pacing by the whole machine's load changed nothing. |
+
+In a later run those turns came in spells of up to 90 ms, and 14% of their samples were in `Archive.noteAges`, which the archive's upkeep calls on the lane. That is the next suspect.
 
 Sending on the lane, and never on the helper thread, lowered the median on a full machine in three series (11 against 20, 7.8 against 8.9, and 33 against 60 ms on a starved host). It was not tried with spare cores, so it is not adopted.
 
