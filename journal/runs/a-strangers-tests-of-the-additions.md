@@ -53,6 +53,10 @@ Clients recorded what they sent and got back, and checkers that share no code wi
 | `826174b5` | 9 | A surge, a flood, frozen, full, wiped and old disks, power losses, flapping and one-way cuts | 51,964 | Held. |
 | `cc4bcc99` | 4 | Kills, power losses, cuts, drains and resizes, while every replica's history was compared | 51,306 | Held. |
 | `f8578253` | 3 | Two members [restart together](../decisions/restart-together.md) beside a dead third, 11 times | 10,433 | Held. They went on in about 15 s on their own disks. With an old or wiped disk, or after a reboot, they waited. |
+| `087fcf2d` | 6 | A partition, a frozen disk, pauses, a power loss | 16,821 | Nothing was lost. The checker again missed two replicas on a server that had been down for longer than its `--replace-after`, since it expects fixed rosters. One edit was `unknown` 4 s into a partition, where a refusal is due after 2 s. |
+
+The script with the live upgrade passed on `087fcf2d` too. `./tessera torture` passed for five minutes on `82ae4689`, though some boards refused edits for 6 s after all servers were killed.
+On `047d997a` its episode `lost servers return` kept every promise but failed as incomplete, because one board confirmed no edit in the 3 s that it has to get ahead of its survivor. That is our reading of "four lost no edit", and the machine's load was then 200. A longer run of such episodes met the tester's own time limit, and gave no verdict.
 
 Two scenes were staged on three servers:
 
@@ -63,3 +67,4 @@ Two scenes were staged on three servers:
 
 `RosterChangeTest.aLeaverThatAsksToJoin…` still fails if its guard is removed. The changes to `TrueHolds` and `TrueAnswers` excuse only edits with `ifSeq`. `ThreadPlacementTest` and `BatchingPolicyTest` follow policies that were changed on purpose.
 `HonestErrors` leaves deleted boards to `TrueDeletions`, which does judge them. It has one weak spot: it takes the present era from the very answer that it checks, so it would believe a server that invented one.
+The excuse that `LogModelTest` now gives to ledgers which a full disk has evacuated is the one that it gave to other evacuations, and needs the ledger to be flagged as damaged.
