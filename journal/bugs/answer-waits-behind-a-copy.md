@@ -20,4 +20,4 @@ The stream of its own needs no state and no thresholds, and serves answers of an
 
 ## What is left
 
-While a link learns that its path is narrow, all its streams wait behind the frames that were lost. A queue of retransmissions for each stream would end that. It was not built.
+While a link learns that its path is narrow, all its streams wait behind the frames that were lost. A queue of retransmissions for each stream would end that. It was not built. `HistoryCopyTest.itDoesSoEvenAsTheCopyBegins` is the expected failure.
