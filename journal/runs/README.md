@@ -37,6 +37,7 @@
 - [Beside the peers, after the front log](peers-after-the-front-log.md)
 - [How fast a history is copied](rate-of-a-history-copy.md)
 - [The feed, the past, the listing and search under load](readers-under-load.md)
+- [A second reading of replaced tests, and joint restarts on real servers](second-reading-of-history-and-restarts.md)
 - [An independent test of the past, diffs, labels, the feed, search and the policy](the-six-additions-as-a-user.md)
 - [Three permanent stalls that random seeds found](three-permanent-stalls.md)
 - [Torture runs up to `cc0d66a2`, with 49 checks](torture-runs-with-49-checks.md)
