@@ -27,11 +27,12 @@ Clients appended numbers to lists, and recorded every edit, default read and pag
 | Both have current disks, but their marks are removed. | They wait for the third. |
 | Two of three are declared lost, and start in reach of the survivor. | They refuse all 1,017 edits. |
 | Two of a board's servers are declared lost, and start cut off from the directory. | They confirm none of 437 edits. |
-| One server has 20 edits that never became safe, and two others have 269 that the boards gave up. All return, and become kept copies. | No history shows an edit that its board lacks. The histories had no gap, so nothing was lent. |
-| The same with a longer log, so that stand-ins without any history are the sole survivors of four boards. The boards give up 562 edits. | The first server to return gives back all but the last edit of its copies. The rest is 410 until the other two return, and is whole 30 s later. No page shows a wrong edit. |
+| One server has logged 10 edits that never became safe, and two others have 269 that the boards gave up. All return, and become kept copies. | No history shows an edit that its board lacks. The histories had no gap, so nothing was lent. |
+| Stand-ins without any history are the sole survivors of four boards, which give up 562 edits. The former members then return. | The first server to return gives back all but the last edit of its copies. The rest is 410 until the other two return, and is whole 30 s later. No page shows a wrong edit. |
 
 ## What was left out
 
 - `./tessera torture --only 'lost servers return' --only 'zone flaps'` was starved beside these runs. It was stopped in its first episode after 20 minutes, without a verdict.
 - In a first attempt at the last case, four boards had not admitted their stand-ins 28 s after a failure, with `--stand-in-after 8`. Two of the candidates had just logged that they take on no work. That run proved nothing about lending, and the delay was not traced.
+- The copies that lent edits had none that never became safe, so only `HistoryWithoutMajorityTest` has tried that guard.
 - Lost members of the directory were not started out of its successor's reach. They are [known to confirm edits](../decisions/restart-together.md#the-directory-itself) then.
