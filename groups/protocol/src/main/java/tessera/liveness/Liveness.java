@@ -64,7 +64,7 @@ public interface Liveness {
     return false;
   }
 
-  /** Returns whether another server is slow because it is about to stop. */
+  /** Returns whether a server is slow because it is about to stop. */
   boolean isStopping(ServerId server);
 
   /**

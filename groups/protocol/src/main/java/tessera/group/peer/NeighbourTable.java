@@ -216,7 +216,7 @@ public final class NeighbourTable {
     }
 
     boolean isStopping() {
-      return server.equals(self.server()) ? liveness.isLeaving() : liveness.isStopping(server);
+      return liveness.isStopping(server);
     }
 
     boolean isSlow() {
