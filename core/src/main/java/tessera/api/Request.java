@@ -374,6 +374,15 @@ public sealed interface Request
           || request instanceof CatalogRequest.ToKeeper
           || request instanceof BackupRequest.ListBoards;
     }
+
+    /** Whether the keeper surveys the whole fleet, and then goes through all its boards. */
+    public boolean surveysFleet() {
+      return request instanceof Command.Status
+          || request instanceof Command.ListBoards
+          || request instanceof Command.CheckStop
+          || request instanceof Command.Vouch
+          || request instanceof Command.AcceptLoss;
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package tessera.routing;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,12 @@ import tessera.liveness.Liveness;
 
 /** The requests that this server has forwarded and that have not yet been answered. */
 final class OutstandingCalls {
+  /**
+   * How long a keeper may be suspected before a survey of the fleet is given up. Going through tens
+   * of thousands of boards can hold up its heartbeats, just before it answers.
+   */
+  private static final long SURVEY_GRACE_NANOS = SECONDS.toNanos(2);
+
   /** One forwarded request. */
   final class Call {
     private final ServerId peer;
@@ -31,6 +38,8 @@ final class OutstandingCalls {
     private final Consumer<Reply> reply;
     private boolean isMonitoring;
     private boolean isForCut;
+    private boolean surveysFleet;
+    private TimeoutQueue.@Nullable Deadline grace;
 
     private Call(
         ServerId peer, long number, RpcStream.QueuedMessage queued, Consumer<Reply> reply) {
@@ -49,18 +58,46 @@ final class OutstandingCalls {
       close(peer, number);
       return queued.withdraw();
     }
+
+    private void fail() {
+      String message = peer + " stopped answering";
+      Answer answer =
+          withdraw() ? RoutingRefusals.noMajority(message) : new Answer.Unknown(message);
+      reply.accept(new Reply(answer, null));
+    }
+
+    private void failUnlessPeerReturns() {
+      cancelGrace();
+      grace =
+          deadlines.after(
+              SURVEY_GRACE_NANOS,
+              () -> {
+                if (liveness.verdict(peer) != Liveness.Verdict.ALIVE) {
+                  fail();
+                }
+              });
+    }
+
+    private void cancelGrace() {
+      if (grace != null) {
+        grace.cancel();
+      }
+    }
   }
 
   private final RpcStreams rpcStreams;
   private final Liveness liveness;
+  private final TimeoutQueue deadlines;
   private final Counter forwarded;
   private final WaitTracer waits;
   private final Map<ServerId, Map<Long, Call>> open = new HashMap<>();
   private long lastNumber;
 
-  OutstandingCalls(RpcStreams rpcStreams, Liveness liveness, Metrics metrics) {
+  OutstandingCalls(
+      RpcStreams rpcStreams, Liveness liveness, TimeoutQueue deadlines, Metrics metrics) {
     this.rpcStreams = rpcStreams;
     this.liveness = liveness;
+    this.deadlines = deadlines;
     this.waits = metrics.waits();
     this.forwarded =
         metrics.counter("requests_forwarded_total", "Requests sent on to another server");
@@ -100,6 +137,7 @@ final class OutstandingCalls {
     }
     var call = new Call(peer, number, queued, reply);
     call.isForCut = request instanceof MultiBoardStep.Commit commit && commit.asksForCopy();
+    call.surveysFleet = request instanceof Request.Referral referral && referral.surveysFleet();
     openTo(peer).put(number, call);
     forwarded.increment();
     return call;
@@ -134,14 +172,20 @@ final class OutstandingCalls {
     }
   }
 
-  /** Fails the calls to a peer that has stopped answering or restarted. */
-  void onLost(ServerId peer) {
-    String message = peer + " stopped answering";
+  /** Fails the calls to a peer that has stopped answering. A survey that it has gets some grace. */
+  void onDown(ServerId peer) {
     for (Call call : new ArrayList<>(openTo(peer).values())) {
-      Answer answer =
-          call.withdraw() ? RoutingRefusals.noMajority(message) : new Answer.Unknown(message);
-      call.reply.accept(new Reply(answer, null));
+      if (call.surveysFleet && !call.queued.isWaiting()) {
+        call.failUnlessPeerReturns();
+      } else {
+        call.fail();
+      }
     }
+  }
+
+  /** Fails all calls to a peer that has restarted. */
+  void onLost(ServerId peer) {
+    new ArrayList<>(openTo(peer).values()).forEach(Call::fail);
   }
 
   void forgetIfIdle(ServerId peer) {
@@ -150,8 +194,11 @@ final class OutstandingCalls {
 
   private @Nullable Call close(ServerId peer, long number) {
     Call call = openTo(peer).remove(number);
-    if (call != null && call.isMonitoring) {
-      liveness.release(peer);
+    if (call != null) {
+      call.cancelGrace();
+      if (call.isMonitoring) {
+        liveness.release(peer);
+      }
     }
     return call;
   }

@@ -57,7 +57,7 @@ public final class Router {
     this.liveness = liveness;
     this.monitoredServers = monitoredServers;
     this.rpcStreams = new RpcStreams(links, boards.heap(), metrics);
-    this.calls = new OutstandingCalls(rpcStreams, liveness, metrics);
+    this.calls = new OutstandingCalls(rpcStreams, liveness, deadlines, metrics);
     this.remoteFeeds = new RemoteFeeds(rpcStreams, liveness);
     this.rpcServer =
         new RpcServer(
@@ -179,7 +179,7 @@ public final class Router {
   private void onVerdict(ServerId peer) {
     if (monitoredServers.isDown(peer)) {
       boolean gone = liveness.verdict(peer) == Verdict.GONE;
-      calls.onLost(peer);
+      calls.onDown(peer);
       remoteFeeds.onLost(peer);
       if (gone) {
         rpcStreams.shed(peer);

@@ -1,5 +1,6 @@
 package tessera.server.cli;
 
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -12,11 +13,15 @@ import tools.jackson.databind.JsonNode;
     description = "Shows the servers, the boards in trouble, and the changes under way.",
     sortOptions = false)
 public final class StatusCommand implements Callable<Integer> {
+  /** The surveys can take four fifths of this. A large fleet's keeper needs the rest to answer. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
   @Mixin RemoteOptions remote = new RemoteOptions();
 
   @Override
   public Integer call() throws InterruptedException {
-    remote.show(remote.get("/v1/status"), StatusCommand::print);
+    remote.show(
+        remote.send("GET", "/v1/status", RemoteOptions.object(), TIMEOUT), StatusCommand::print);
     return 0;
   }
 
