@@ -48,3 +48,7 @@ The front log did not shorten a typical edit here. It waited 1.5 ms for its own 
 
 In the second run the single server started 10 s later, so stand-ins had taken its places. Its clients waited while it set its old replicas aside. The long waits after the zone's return were of single boards, 15 to 25 s after it, while the rosters changed back. Neither has been traced.
 Servers shed their work 324 times, and 241 of those were for time that the hypervisor withheld.
+
+## The third run
+
+**The question, written before the run.** Why do single boards wait for seconds when a server or a zone returns? One machine has not shown those waits, and the second run's records do not cover them. This run has the same load and faults, and keeps every server's log and its slowest edits.
