@@ -80,7 +80,7 @@ public final class TestServer {
     links.register(Protocol.GROUP, new Recorder());
   }
 
-  void useFormat(int number) {
+  public void useFormat(int number) {
     var format = new ActiveFormat(Build.named("test"), stops::add);
     format.raiseTo(number);
     links.useFormat(format);

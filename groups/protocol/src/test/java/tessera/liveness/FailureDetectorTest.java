@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.link.TestNetwork;
 import tessera.link.TestServer;
@@ -354,6 +355,31 @@ final class FailureDetectorTest {
 
     assertThat(a.detector.isSlow(b.id)).isFalse();
     assertThat(b.detector.isSlow(a.id)).isTrue();
+  }
+
+  @Test
+  void aServerThatLosesATenthOfItsTimeIsNotSlow() {
+    monitorEachOther();
+
+    b.detector.setProcessors(0, 10);
+    network.runMillis(10_000);
+
+    assertThat(a.detector.isSlow(b.id)).isFalse();
+  }
+
+  /** A busy machine on a healthy host loses up to a fifth of its time. */
+  @Test
+  void norIsOneThatLosesAFifthIfItsNeighbourLosesATenth() {
+    a.server.useFormat(Formats.VITALS);
+    b.server.useFormat(Formats.VITALS);
+    monitorEachOther();
+    a.detector.setProcessors(0, 10);
+    network.runMillis(500);
+
+    b.detector.setProcessors(0, 20);
+    network.runMillis(10_000);
+
+    assertThat(a.detector.isSlow(b.id)).isFalse();
   }
 
   @Test
