@@ -1,6 +1,6 @@
 # The fixes of release 7e778559
 
-This is how the release described them. [The changelog](../../CHANGELOG.md#7e778559) has its upgrade steps.
+This is how the release described them. [The changelog](../../CHANGELOG.md#upgrading-from-4ee577bd) has its upgrade steps.
 
 ## Edits and disks
 
