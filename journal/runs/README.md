@@ -2,6 +2,7 @@
 
 `journal/index` writes this list.
 
+- [A stranger reads the manual](a-stranger-reads-the-manual.md)
 - [A stranger tests the additions, the manual and the latest protocol changes](a-strangers-tests-of-the-additions.md)
 - [An hour under faults](an-hour-under-faults.md)
 - [What disk format 11 and the new recovery cost in speed](cost-of-format-11.md)

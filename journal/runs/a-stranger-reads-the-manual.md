@@ -1,0 +1,43 @@
+# A stranger reads the manual
+
+**The reader could run a cluster and explain the flush, but named the right class for only two of six changes.** It was a model that had not seen the project. It read the pages for newcomers and developers at `3c4678c0`, wrote its answers down, and only then opened the code.
+
+## A cluster and the flush
+
+`./tessera dev` was up after 131 s on four cores of a busy machine, including the build. The README's five requests gave the answers that it promises. The page was not opened, and no server was installed from a release.
+
+Its account of the flush agrees with the code: an edit is confirmed once a majority has it, so a survivor may lack it when the sequencer dies. If the survivors went on from their own logs, they would differ, or erase a confirmed edit. So they stop acknowledging, report, and fetch up to the furthest report before the new view. Majorities overlap, so that covers every confirmed edit.
+
+## Where a change belongs
+
+| Change | Its answer | The code | Verdict |
+| --- | --- | --- | --- |
+| A limit on an edit's size | A guess: the gateway's parser, or `EditHandler` | `ClientRequest.MAX_BYTES`, and both client libraries | Wrong. No page named it. |
+| When a peer is suspected | `FailureDetector` | `HeartbeatMonitor` | Wrong. The architecture named only the former, and said that timeouts are in the classes that it names. |
+| A field in a log record | `LogEntry` or `BoardMessage`, behind a format | Those, or `LogFrame` for the shared log | Right, except for the frame. |
+| The choice of a stand-in | `StandInPlanner` | That decides when, and whom to replace. `RosterBuilder` chooses the server. | Half right. |
+| An operation of the berth plan | The module, and a new format, but no class | `Op`, `Parser`, `Draft`, `EditFootprint`, and the TypeScript model | No answer. The page on formats had no row for an app either. |
+| The quorum after a restart | `QuorumRule`, after the model | The same | Right. |
+
+The architecture now has [a table of these](../../ARCHITECTURE.md#where-a-change-belongs), and the two misleading sentences are mended. That table was written from the answers, so it proves nothing about other changes, and no second stranger has tried it.
+
+## The manual's length
+
+The reader cut it from 43,500 words to 39,900, and so missed the aim of 35,000. Over 1,700 words came from the changelog, whose steps for old releases are now merged, and lack the small changes that the other pages describe. The rest was said twice.
+What remains is mostly one limit, rule or step in each sentence, so a further eighth would have cost facts.
+
+## A second reading of tests
+
+The same reader checked the tests that were changed or deleted since `7e778559`.
+
+| Test | As strict as before? |
+| --- | --- |
+| `CatchUpLimiterTest` | Yes. The lower bound rose from 700 to 1,700. The upper one followed a limit that was removed on purpose, and is now that of 64 permits. |
+| `StolenTimeMonitorTest` | No. It had shown that losing a fifth of the time makes no server slow. That judgement moved to `SlownessDetector`, whose threshold and comparison with the neighbours had no test. `FailureDetectorTest` now has one for each. Until format 13 is finalized, neighbours report no figures, so a server sheds its work at 12%, where `7e778559` did at 30%. |
+| `FailureDetectorTest` | Yes, for the new rule. Its wait grew from 4 to 11 s because a starved server now stays slow for 10 s, and not 3. |
+| `OpenAppIssuesTest`, `ForgedHashTest` | Their three expected failures became tests that assert the limit: `UndeclaredVersionsTest`, `FlippedBitTest`, and `ForgedHashTest` on real servers. **None of the three was fixed.** They are [assumptions](../../docs/promises.md#assumptions) now, and the first has a guard in `accept-loss`. |
+| `DeferredSealTest` | It went with the live upgrade from format 11. `SetAsideTest` covers a deletion in today's formats. |
+| `RedoneEditsTest` | It went with the redoing of lost edits. `NothingIsRedoneTest` asserts the opposite, and has the scenarios of both its expected failures. |
+
+Two new expected failures were checked. `VouchTest.itDoesSoEvenIfItsPeersAreChangingViews` is an old bug: copied into `7e778559`, it fails in the same way on seeds 1 to 4.
+That of `UsersAppBackupTest` was judged by reading. It is the rest of an old bug, since the release could lose such an app's state even without a backup.
