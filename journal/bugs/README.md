@@ -195,6 +195,7 @@
 - [A new server that listed its seeds by host names could not join](host-names-keep-a-server-out.md)
 - [A backlog of refused requests held up a Java session](http-backlog-holds-up-a-session.md)
 - [An idle board could keep a full disk full for ever](idle-board-pins-a-full-disk.md)
+- [For a minute after a zone's return, single edits waited 2.1 s](idle-connection-after-an-outage.md)
 - [An upgrade with many boards on a nearly full disk refused edits for good](import-of-many-boards-fills-the-disk.md)
 - [An upgrade on a small disk erased old history](import-on-a-small-disk-erases-history.md)
 - [The index of an earlier release's log filled the heap](index-of-an-old-log-fills-the-heap.md)

@@ -91,7 +91,10 @@ final class ConnectionPool implements ServerLink.Owner {
             ? pinned
             : routes.serverFor(board, nowNanos);
     ServerLink link = open.get(server);
-    if (link != null) {
+    if (link != null && link.predatesOutage()) {
+      open.remove(server);
+      retireSoon(link, "it has been silent since an outage");
+    } else if (link != null) {
       link.onChosen(nowNanos);
       return link.isSilent() ? bestOpenLink(board) : link;
     }

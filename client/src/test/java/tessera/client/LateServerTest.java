@@ -91,6 +91,32 @@ final class LateServerTest {
     assertThat(serversAsked()).isEmpty();
   }
 
+  @Test
+  void aConnectionThatWasIdleThroughAnOutageIsNotTakenForIt() {
+    Session idle = world.openSession();
+    var unused = idle.edit(EAST);
+    Request before = world.next();
+    before.confirm("east", 1);
+    world.server("s1").paused = true;
+    unused = session.edit(EAST);
+    world.next().confirm("east", 2);
+    world.pass(15_000);
+
+    // The idle connection's answers wait behind a ping that TCP has yet to repeat.
+    world.server("s1").paused = false;
+    before.socket().stuck = true;
+    world.pass(15_000);
+    unused = idle.edit(EAST);
+    world.next().answer("'status':'confirmed','seqs':{'east':3},'try':'s1'");
+    unused = idle.edit(EAST);
+    world.next().confirm("east", 4); // It may go to s2 while s1 is dialed.
+    unused = idle.edit(EAST);
+    Request after = world.next();
+
+    assertThat(after.server()).isEqualTo("s1");
+    assertThat(after.socket()).isNotSameAs(before.socket());
+  }
+
   private void sendToLateServer(Edit edit) {
     var unused = session.edit(edit);
     world.next().socket().server.roundTripMillis = 5_000;
