@@ -52,3 +52,22 @@ Servers shed their work 324 times, and 241 of those were for time that the hyper
 ## The third run
 
 **The question, written before the run.** Why do single boards wait for seconds when a server or a zone returns? One machine has not shown those waits, and the second run's records do not cover them. This run has the same load and faults, and keeps every server's log and its slowest edits.
+
+**The long waits at a return did not recur, and a narrow link cost one board the whole fault.** This is one run of `3c4678c0`, with the results of all five load machines. The hypervisor withheld 9% of the median server's time and 51% of the worst one's. No answer was wrong, every edit was applied, and the recorder found no broken promise.
+
+| phase | limit | longest wait | p50; p99 of quiet boards, ms |
+| --- | ---: | ---: | ---: |
+| calm | a p99 of 75 ms | 0.8 s | 12; 58 |
+| one server loses power, silently | 1 s | **1.1 s** | 16; 83 |
+| it returns, after its stand-ins | | 1.2 s | 14; 67 |
+| one server's link is cut to 1 Mbit/s for 15 s | 3 s | **13.3 s** | 12; 65 |
+| two busy loops share one server's core, from here until the zone is back | | 0.7 s | 13; 85 |
+| a zone is cut off | 5 s | 4.5 s | 19; 445 |
+| its stand-ins are placed | 5 s | 2.0 s | 21; 200 |
+| another server loses power, 60 s after the cut | no operator | 1.6 s | 18; 83 |
+| the zone returns | 5 s | 2.5 s | 17; 189 |
+| all servers lose power | 60 s | the backlog was gone after 34 s | |
+
+The narrow server shed its work after 2.1 s, and every board but one was prompt again after 5 s. That board went on applying edits, but one planner's fell further behind each second. Servers that forwarded to it waited 0.4 to 1.6 s for each of its three members, and the narrow server had boards in doubt throughout.
+We suspect a chain of moves that each took a second or more, since a client's moves go one at a time, but the logs do not prove it.
+We added the scene `narrow` to `simulate starved`. With 27 servers at this load, four seeds had longest waits of 2.7 to 3.8 s, all within the first 6 s, and none over 50 ms after that. So the simulator shows the slow onset, but not the board that stayed slow. It drops what exceeds the rate, where the real link may have queued it.

@@ -10,6 +10,8 @@ enum Scene {
   PAUSE,
   /** One datagram in a hundred is lost. */
   LOSS,
+  /** The link of a busy board's sequencer carries only 1 Mbit/s of datagrams each way. */
+  NARROW,
   /** Random pairs of servers lose contact, in one direction or in both. */
   LINKS,
   /** One zone is cut off from the others and from the clients, and then reconnected. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import tessera.api.Answer;
 import tessera.api.Request;
@@ -17,6 +18,7 @@ import tessera.client.Counters;
 import tessera.sim.check.Violation;
 import tessera.sim.scale.SimulatedMachine.Reach;
 import tessera.sim.scale.SimulatedMachine.State;
+import tessera.sim.world.Policer;
 
 /**
  * Runs one {@link Scene} on one-core machines. Setting it up costs no CPU time. At the end the load
@@ -27,6 +29,12 @@ final class SceneRun {
   private static final int BUSIEST_REPLICAS = 3;
   private static final double BUSY_EDITS_PER_SECOND = 100;
   private static final double LOSS = 0.01;
+  private static final int NARROWED_RANK = 6;
+  private static final long NARROW_BYTES_PER_SECOND = 125_000;
+
+  /** What Ethernet, IP and UDP add to a datagram. */
+  private static final int HEADER_BYTES = 42;
+
   private static final int SURGE_FACTOR = 3;
   private static final long PAUSE_NANOS = 3 * SECONDS;
   private static final long KILL_AFTER_NANOS = 3 * SECONDS;
@@ -234,13 +242,14 @@ final class SceneRun {
     switch (options.scene) {
       case KILL -> {
         output.accept("The busiest board's sequencer loses power.");
-        busiestSequencer().losePower();
+        sequencerOf(0).losePower();
       }
-      case PAUSE -> pauseRepeatedly(busiestSequencer());
+      case PAUSE -> pauseRepeatedly(sequencerOf(0));
       case LOSS -> {
         output.accept("The network begins to lose 1% of datagrams.");
         fleet.machines().forEach(machine -> machine.setLoss(LOSS));
       }
+      case NARROW -> narrowLinkOf(sequencerOf(NARROWED_RANK));
       case LINKS ->
           during(
               options.brokenLinks + " links break.",
@@ -283,8 +292,21 @@ final class SceneRun {
     during("The busiest board's sequencer pauses for 3 s in every 6 s.", schedulePauses, () -> {});
   }
 
-  private SimulatedMachine busiestSequencer() {
-    String board = workload.boards().get(0).name;
+  private void narrowLinkOf(SimulatedMachine machine) {
+    during(
+        "The link of " + machine.id() + " narrows to 1 Mbit/s.",
+        () -> machine.setLink(narrowLink(), narrowLink()),
+        () -> machine.setLink(bytes -> true, bytes -> true));
+  }
+
+  private IntPredicate narrowLink() {
+    var policer = new Policer(NARROW_BYTES_PER_SECOND);
+    return bytes -> policer.admits(bytes + HEADER_BYTES, fleet.timeline().nanos());
+  }
+
+  /** Returns the sequencer of the board that has this rank by its rate of edits. */
+  private SimulatedMachine sequencerOf(int rank) {
+    String board = workload.boards().get(rank).name;
     return fleet.machines().stream()
         .filter(
             machine ->
@@ -292,7 +314,7 @@ final class SceneRun {
                     .anyMatch(
                         one -> one.board().equals(board) && machine.id().equals(one.sequencer())))
         .findFirst()
-        .orElse(workload.boards().get(0).preferred());
+        .orElse(workload.boards().get(rank).preferred());
   }
 
   private void restartBesideLostZone() {

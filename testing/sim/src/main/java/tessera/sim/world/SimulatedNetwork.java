@@ -59,28 +59,6 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Drops what comes faster than a rate, as a firewall's limit does. */
-  private static final class Policer {
-    private static final long BURST_NANOS = 100 * MILLIS;
-
-    private final long bytesPerSecond;
-    private long spentUntilNanos;
-
-    Policer(long bytesPerSecond) {
-      this.bytesPerSecond = bytesPerSecond;
-    }
-
-    boolean admits(int bytes, long nowNanos) {
-      long untilNanos =
-          Math.max(spentUntilNanos, nowNanos - BURST_NANOS) + bytes * SECONDS / bytesPerSecond;
-      if (untilNanos > nowNanos) {
-        return false;
-      }
-      spentUntilNanos = untilNanos;
-      return true;
-    }
-  }
-
   private final World world;
   private final RandomGenerator random;
   private final List<SimulatedServer> servers = new ArrayList<>();
