@@ -28,3 +28,7 @@ We first blamed the lanes, since 120 of them have little to batch for each other
 
 **A limping server turns a lost zone into an outage.** The server that had lost 58% of its time to the hypervisor was suspected 408 times during the cut. Before that, its boards had simply passed it by. Without the zone they needed it, so up to a tenth of a server's boards had no majority.
 Moves spread the harm: after 20 s one board in seven was in doubt, and the number was still growing. The other boards went on, with a p50 of about 100 ms.
+
+## The second run
+
+**The question, written before the run.** Do the cures for limping servers, which were tried only on servers of one core, also end the waits of 23 and 41 s on servers with five lanes and TLS? The load is 60,000 edits a second on 8,000 boards, which is about what the tunnels can carry without deciding the waits.
