@@ -203,7 +203,7 @@ final class FeedRequests {
       } else if (leftNanos > LAST_LOOK_NANOS) {
         deadlines.after(POLL_NANOS, () -> look(true));
       } else {
-        giveUp(RoutingRefusals.noMajority("the directory cannot say whether there are new boards"));
+        giveUp(HeadKeeper.namesUnknown());
       }
     }
 

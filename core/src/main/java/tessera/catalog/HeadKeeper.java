@@ -173,6 +173,10 @@ final class HeadKeeper {
     return RoutingRefusals.catchingUp("the server that was asked lacks the whole directory");
   }
 
+  static Answer namesUnknown() {
+    return RoutingRefusals.noMajority("the directory cannot say whether there are new boards");
+  }
+
   private @Nullable Answer fromLastSurvey(CatalogRequest.ToKeeper request) {
     HeadTable last = table;
     if (last == null) {
@@ -189,6 +193,7 @@ final class HeadKeeper {
           : null;
     } else if (request instanceof CatalogRequest.ListBoards wanted
         && ageNanos < GAPS_PER_LISTING * gapNanos()
+        && last.hasAllNames()
         && unlabelledIn(last).isEmpty()) {
       if (2 * ageNanos > GAPS_PER_LISTING * gapNanos()) {
         surveyWhenDue(); // The next page then need not wait.
@@ -339,7 +344,8 @@ final class HeadKeeper {
     private Answer answerTo(Waiter waiter, HeadTable made) {
       BoardSelection selection = waiter.request.selection();
       if (waiter.request instanceof CatalogRequest.ListBoards wanted) {
-        return made.page(wanted, labels);
+        // A board of which this keeper has never heard could not even be called unavailable.
+        return made.hasAllNames() ? made.page(wanted, labels) : namesUnknown();
       } else if (waiter.request instanceof CatalogRequest.SumHeads wanted) {
         return made.sums(wanted, mirror.directory());
       }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Answer;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
@@ -66,6 +67,27 @@ class ListingAndSearchTest extends FleetScenario {
     fleet.crash(F);
     fleet.runFor(Duration.ofSeconds(5));
     assertThat(list(all).entries()).map(it -> it.head().isKnown()).containsExactly(false, true);
+  }
+
+  @Test
+  void aServerThatIsCutOffGivesNoListingThatLacksANewBoard() {
+    begin(1, 7, 1);
+    fleet.createBoard("north", D, E, F);
+    var all = new CatalogRequest.ListBoards(BoardSelection.ALL, List.of(), false, "", 9);
+    assertThat(namesIn(list(all))).containsExactly("north");
+
+    fleet.network().partition(List.of(G));
+    fleet.createBoard("south", A, B, C);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Submission once = fleet.planner("ines").withAttempts(1).send(all, G);
+      fleet.runUntil(once::isAnswered);
+      assertThat(once.lastAnswer()).isInstanceOf(Answer.Refused.class);
+    }
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(namesIn(list(all))).containsExactly("north", "south");
   }
 
   @Test
