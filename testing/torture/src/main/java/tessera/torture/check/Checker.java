@@ -49,6 +49,7 @@ public final class Checker {
     FleetRules.check(run, findings);
     BackupRules.check(run, findings);
     Experiments.check(run, findings);
+    AdditionsRecord.check(run, findings);
     RecoveryRules.check(run, findings);
   }
 

@@ -49,6 +49,14 @@ enum Promise {
   STAND_INS("a zone that flaps, and a power cut beside it, lose nothing and need no operator"),
   FULL_DISK("full disks lose nothing, and servers recover when there is room"),
   SMALL_HEAP("large boards and hostile clients on small heaps lose nothing"),
+  PAST("past states, diffs and filtered histories are those of the confirmed edits"),
+  GUARDS("ifSeq and revert act only at that seq, and keep their outcome"),
+  FEED("a consumer of the feed misses and repeats nothing"),
+  CATALOG("labels, deletions and undeletions hold, and lose nothing"),
+  LISTING("a listing has every board as it was up to 5 s ago, or calls it unavailable"),
+  SEARCH("a settled search shows a ship once"),
+  POLICY("a revocation and a quota outlast faults, and strike nobody else"),
+  ERAS("a seq or a cursor from before a loss is not taken for a later one"),
   RECOVERY("no server dies, and everything works once faults stop"),
   COMPLETE("the record is whole enough to be judged"),
   ANSWER_TIME("every request is answered within 5 s or its timeoutMs"),
@@ -60,7 +68,8 @@ enum Promise {
   HAND_OVER("a server that is told to stop does so, and fails no edit"),
   CALM_ROTATION("no edit fails while the secret is rotated"),
   NO_DIRECTORY("without the directory, known boards work through every server"),
-  VOUCH_WORKS("a board goes on once its disk is vouched for");
+  VOUCH_WORKS("a board goes on once its disk is vouched for"),
+  REVOKE_TIME("a revoked token is turned away within 2 s");
 
   final String words;
 

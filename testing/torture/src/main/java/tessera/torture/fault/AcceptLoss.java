@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.torture.fault.Firewall.Rule;
+import tessera.torture.load.LossWitness;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Action;
 import tessera.torture.record.Entry.Experiment.Kind;
@@ -143,6 +144,7 @@ final class AcceptLoss {
       side.server("s4").kill();
       long survivorKilledAt = recorder.now();
       Thread.sleep(PHASE_MS);
+      var witness = new LossWitness(side.additionsClient(seed), "three");
 
       long from = recorder.now();
       side.destroy("s5", "s6", "s7");
@@ -159,6 +161,7 @@ final class AcceptLoss {
       side.start("s7");
       side.awaitReady();
       Thread.sleep(PHASE_MS);
+      witness.goOn();
       side.readBack();
     }
   }

@@ -142,6 +142,7 @@ public final class Nemesis {
         new Episode("torn write", false, () -> tear(choices.some(1))),
         new Episode("kill all and tear a write", false, () -> tear(choices.some(all.size()))),
         new Episode("accept-loss when cut off", true, losses::askThroughCutOffServer),
+        new Episode("additions", true, new Additions(cluster, recorder, seed)::play),
         new Episode("lose edits", false, losses::loseEdits),
         new Episode("lose the directory", false, losses::loseDirectory),
         new Episode(CLOCK_JUMPS, false, new ClockJumps(cluster, recorder, seed)::play));

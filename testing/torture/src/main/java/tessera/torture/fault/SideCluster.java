@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import tessera.torture.load.AdditionsClient;
 import tessera.torture.load.AppendClient;
 import tessera.torture.record.Entry;
 import tessera.torture.record.Entry.Action;
@@ -59,6 +60,10 @@ final class SideCluster implements AutoCloseable {
 
   String token(String right) throws IOException, InterruptedException {
     return cluster.launcher.run("token", "--subject", "ines", right, "--ttl", TOKEN_SECONDS);
+  }
+
+  AdditionsClient additionsClient(long seed) {
+    return new AdditionsClient(experiment, cluster.urls(), names, token, recorder, seed);
   }
 
   String url(String server) {

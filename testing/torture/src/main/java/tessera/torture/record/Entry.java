@@ -218,8 +218,54 @@ public sealed interface Entry {
     STATUS
   }
 
-  /** A fault of an experiment, for the report. */
-  record SideFault(Experiment experiment, String what, long from, long to) implements Entry {}
+  /**
+   * One request of the experiment with the additions to the API. The board is empty unless the
+   * request is for exactly one. The request holds its body or its parameters, and any further
+   * fields that its kind names.
+   */
+  record Asked(Experiment experiment, Ask ask, String board, JsonNode request, Exchange exchange)
+      implements Entry {}
+
+  enum Ask {
+    MAKE,
+    EDIT,
+    REVERT,
+    LABEL,
+    DELETE,
+    UNDELETE,
+    PURGE,
+    READ,
+    /** A read with {@code seq} or {@code asOf}. */
+    PAST,
+    HISTORY,
+    DIFF,
+    /**
+     * The request has the number of this {@code page}, and instead of a cursor that of the page
+     * {@code after} which it goes on, or 0.
+     */
+    CHANGES,
+    LIST,
+    SEARCH,
+    /** The request has the token's {@code subject}, and {@code revokedAt} once that has begun. */
+    VISIT,
+    /** Asks for one board more than a quota allows. */
+    EXCEED,
+    /** Uses a {@code seq} after a loss. The request has the read from {@code before} it. */
+    LOST_READ,
+    LOST_PAST,
+    LOST_HISTORY,
+    LOST_IF_SEQ,
+    /** The first page that has events, from a cursor that is not older than that read. */
+    LOST_CHANGES
+  }
+
+  /** A fault of an experiment. */
+  record SideFault(Experiment experiment, String what, long from, long to) implements Entry {
+    /** The time in which the firewall's rules for a partition were put in place. */
+    public static final String CUT = "cut ";
+
+    public static final String PAUSE = "pause ";
+  }
 
   /**
    * A loss was accepted at that time. A surviving replica held the edits up to {@code keptSeq}, and

@@ -94,6 +94,7 @@ class HonestRecordTest {
         });
 
     runTheFleet();
+    new SyntheticAdditions(s).askHonestly();
     for (var kind : Entry.Experiment.Kind.values()) {
       var experiment = new Entry.Experiment(kind, s.now);
       var read = s.exchange("s1", 200, json("{'state':{'name':'a','list':[]}}"));
