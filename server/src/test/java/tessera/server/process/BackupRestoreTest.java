@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +21,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.base.Metrics;
+import tessera.io.ReadOnlyDisk;
+import tessera.log.Log;
+import tessera.log.LogSettings;
+import tessera.log.SegmentedLog;
+import tessera.runtime.Clock;
 import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 import tools.jackson.databind.JsonNode;
@@ -281,24 +289,62 @@ class BackupRestoreTest {
     assertThat(succeed(LaunchedProcess.in(cluster.dir, "verify", "--data=" + stopped.data)))
         .contains("is sound");
 
+    // This flip must be found too, though it harms no board if a checkpoint has replaced the edit.
     Path segment = stopped.firstSegmentWith("ship-");
-    // Every flip must be found. One harms no board if a checkpoint has replaced its record.
-    String sound = Files.readString(segment, ISO_8859_1);
-    String verdict;
-    int offset = -1;
-    do {
-      offset = sound.indexOf("ship-", offset + 1);
-      assertThat(offset).as("a flip has harmed a board").isNotNegative();
-      byte[] bytes = sound.getBytes(ISO_8859_1);
-      bytes[offset] ^= 1;
-      Files.write(segment, bytes);
+    var first = new Place(segment, Files.readString(segment, ISO_8859_1).indexOf("ship-"));
+    assertThat(verifyFlipped(cluster, stopped, first)).contains("is damaged in 1 places");
+    assertThat(verifyFlipped(cluster, stopped, oldestNeededEdit(stopped, segment.getParent())))
+        .containsPattern("is damaged in 1 places, and [1-9].*b\\d+");
+  }
 
-      LaunchedProcess damaged = LaunchedProcess.in(cluster.dir, "verify", "--data=" + stopped.data);
-      assertThat(damaged.exitCode()).isEqualTo(1);
-      assertThat(segment).hasBinaryContent(bytes);
-      verdict = damaged.out();
-    } while (verdict.contains("is damaged in 1 places, and 0 of"));
-    assertThat(verdict).containsPattern("is damaged.*b\\d+");
+  private record Place(Path segment, int offset) {}
+
+  private static String verifyFlipped(
+      ProcessCluster cluster, ProcessCluster.Server stopped, Place place) throws Exception {
+    byte[] sound = Files.readAllBytes(place.segment());
+    byte[] flipped = sound.clone();
+    flipped[place.offset()] ^= 1;
+    Files.write(place.segment(), flipped);
+
+    LaunchedProcess verify = LaunchedProcess.in(cluster.dir, "verify", "--data=" + stopped.data);
+
+    assertThat(verify.exitCode()).as("%s%s", verify.out(), verify.err()).isEqualTo(1);
+    assertThat(place.segment()).hasBinaryContent(flipped);
+    Files.write(place.segment(), sound);
+    return verify.out();
+  }
+
+  /** Of all that a start would replay, the oldest is the furthest from what the front log mends. */
+  private static Place oldestNeededEdit(ProcessCluster.Server stopped, Path lane)
+      throws IOException {
+    Log log =
+        SegmentedLog.recover(
+            new ReadOnlyDisk(lane), LogSettings.DEFAULT, new Clock(), () -> 0, new Metrics());
+    var needed = new ArrayList<String>();
+    for (int group : log.ledgers(Log.Namespace.GROUP)) {
+      var replayed = new ArrayList<byte[]>();
+      log.ledger(Log.Namespace.GROUP, group).replay(replayed::add, replayed::add);
+      replayed.stream()
+          .map(bytes -> new String(bytes, ISO_8859_1))
+          .filter(text -> text.contains("ship-"))
+          .findFirst()
+          .ifPresent(needed::add);
+    }
+    // A checkpoint writes the records after it again, so it is the last copy that counts.
+    var lastCopies = new HashMap<String, Place>();
+    for (Path segment : stopped.segments()) {
+      String content =
+          lane.equals(segment.getParent()) ? Files.readString(segment, ISO_8859_1) : "";
+      for (String text : needed) {
+        int start = content.lastIndexOf(text);
+        if (start >= 0) {
+          lastCopies.put(text, new Place(segment, start + text.indexOf("ship-")));
+        }
+      }
+    }
+    return lastCopies.values().stream()
+        .min(Comparator.comparing(Place::segment).thenComparing(Place::offset))
+        .orElseThrow();
   }
 
   private static void aDamagedBackupIsTurnedDown(ProcessCluster cluster, Path file)
