@@ -101,13 +101,17 @@ public final class SeedRunner {
               totals.getOrDefault(counter, 0L),
               100.0 * seedsReaching.getOrDefault(counter, 0L) / seeds));
     }
-    return table
-        + String.format(
-            Locale.ROOT,
-            "%,d seeds, %,d failed, digest %016x, %,d s simulated",
-            seeds,
-            failures.size(),
-            digest,
-            simulatedNanos / SECONDS);
+    return table + tally();
+  }
+
+  /** One line about the seeds that have ended. */
+  public synchronized String tally() {
+    return String.format(
+        Locale.ROOT,
+        "%,d seeds, %,d failed, digest %016x, %,d s simulated",
+        seeds,
+        failures.size(),
+        digest,
+        simulatedNanos / SECONDS);
   }
 }
