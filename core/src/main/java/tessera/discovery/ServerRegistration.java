@@ -224,6 +224,9 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     ClusterId listed = mirror.directory().clusterId();
     if (identity.cluster() == 0 && !isFirstLane()) {
       poller.setWithin(0);
+    } else if (identity.cluster() == 0 && clusterOfSeeds().descendsFrom(listed)) {
+      // Servers take the id of a recovery before its era begins, so their mirrors may lack it.
+      join(clusterOfSeeds());
     } else if (identity.cluster() == 0 || identity.cluster() == listed.id()) {
       join(mirror.directory().awaitsId() ? identity.clusterId() : listed);
     } else if (listed.id() != 0
@@ -245,11 +248,15 @@ public final class ServerRegistration implements DirectoryMirror.Listener, NameR
     joinClusterOfSeeds();
   }
 
-  /** Waits for the ancestors, since an id without them passes for that of a restored cluster. */
   private void joinClusterOfSeeds() {
     if (hasHeldReplica && identity.cluster() == 0) {
-      join(links.withAncestors(links.clusterOfSeeds()));
+      join(clusterOfSeeds());
     }
+  }
+
+  /** Waits for the ancestors, since an id without them passes for that of a restored cluster. */
+  private ClusterId clusterOfSeeds() {
+    return links.withAncestors(links.clusterOfSeeds());
   }
 
   /**

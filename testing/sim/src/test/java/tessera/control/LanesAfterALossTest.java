@@ -195,6 +195,20 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
   }
 
   @Test
+  void soDoesOneThatNoBoardTellsOfItsCluster() {
+    beginUnchecked(FleetLayout.of(6).withLanes(LANES));
+    fleet.runFor(NOTICED);
+    interruptARecovery();
+
+    fleet.wipe(D);
+    fleet.restart(D);
+    fleet.runFor(AGES);
+
+    assertThat(clustersOf(D)).isEqualTo(clustersOf(C));
+    assertThat(isFenced(D)).isFalse();
+  }
+
+  @Test
   void aKeptCopyOnAnyLaneCanBeReadAndDeletedThroughAnyServer() {
     strayC();
     adopt(List.of(C), A);
