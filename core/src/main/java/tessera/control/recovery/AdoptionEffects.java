@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -104,14 +105,16 @@ record AdoptionEffects(ServerId server, List<AdoptionEffects.OnBoard> boards) {
         .toList();
   }
 
-  /** With {@code setsAside}, a later era is dropped, and only its replicas are worth a line. */
-  List<Report.Adoption.Effect> describe(boolean setsAside) {
+  /** A later era that is set aside is dropped, and only its replicas are worth a line. */
+  List<Report.Adoption.Effect> describe(Predicate<GroupId> setsAside) {
     return boards.stream()
-        .filter(board -> board.holding().hasReplica() || !setsAside)
+        .filter(it -> it.holding().hasReplica() || !setsAside.test(it.holding().group()))
         .map(
-            board ->
+            it ->
                 new Report.Adoption.Effect(
-                    server.host(), board.holding().board(), wordFor(board.effect(), setsAside)))
+                    server.host(),
+                    it.holding().board(),
+                    wordFor(it.effect(), setsAside.test(it.holding().group()))))
         .toList();
   }
 

@@ -67,7 +67,7 @@ public record ServerAdoption(
           Directory copy = mirror.directory();
           List<Report.Adoption.Effect> effects =
               AdoptionEffects.of(request.holdings().lanes(), copy).stream()
-                  .flatMap(lane -> lane.describe(false).stream())
+                  .flatMap(lane -> lane.describe(group -> false).stream())
                   .distinct()
                   .toList();
           Optional<String> mismatch =
@@ -270,7 +270,7 @@ public record ServerAdoption(
               order.isConfirmed(),
               servers,
               Stream.concat(
-                      effects.stream().flatMap(it -> it.describe(order.setsAside()).stream()),
+                      effects.stream().flatMap(it -> it.describe(this::setsAside).stream()),
                       deletions.stream())
                   .distinct()
                   .toList());
@@ -289,8 +289,15 @@ public record ServerAdoption(
                   answers -> onTaken(new ArrayList<>(answers.values()), report)));
     }
 
+    /** A board with no server on this side has only its later era to go on from. */
+    private boolean setsAside(GroupId group) {
+      BoardEntry board = mirror.directory().boardOf(group);
+      return order.setsAside()
+          && (board == null || !foreign.keySet().containsAll(board.involved()));
+    }
+
     private Command orderFor(AdoptionEffects effects) {
-      List<GroupId> setAside = order.setsAside() ? effects.superseding() : List.of();
+      List<GroupId> setAside = effects.superseding().stream().filter(this::setsAside).toList();
       return new Command.TakeCluster(
           Objects.requireNonNull(foreign.get(effects.server())),
           new Standing(self.server(), self.address(), mirror.directory().clusterId(), true),

@@ -34,7 +34,7 @@ final class AdoptionEffectsTest {
 
   private List<Report.Adoption.Effect> effectsOf(Report.Holdings... lanes) {
     return AdoptionEffects.of(List.of(lanes), adopter).stream()
-        .flatMap(it -> it.describe(false).stream())
+        .flatMap(it -> it.describe(group -> false).stream())
         .toList();
   }
 }

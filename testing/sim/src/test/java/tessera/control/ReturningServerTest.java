@@ -132,6 +132,20 @@ class ReturningServerTest extends TwoDirectoriesScenario {
   }
 
   @Test
+  void aLaterEraIsNotSetAsideIfTheBoardHasNoOtherCopy() {
+    leaveALaterEraWithG();
+    fleet.restart(A, B, E, F);
+    fleet.runFor(AGES);
+
+    Answer answer = ask(new Command.AdoptServers(List.of(A, B, E, F, G), true, true), C);
+    fleet.runFor(AGES);
+
+    assertThat(((Report.Adoption) answer).effects()).contains(new Effect(G, "north", "supersedes"));
+    vouchFor(G);
+    assertThat(stateVia(C)).contains("before", "later era");
+  }
+
+  @Test
   void itsEraIsNotSetAsideWhileItImportsItsHistory() {
     leaveALaterEraWithG();
     fleet.crash(G);
