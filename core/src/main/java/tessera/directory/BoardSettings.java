@@ -35,7 +35,7 @@ public record BoardSettings(
     return !pinned.isEmpty() || !affinity.isEmpty();
   }
 
-  boolean isKnown() {
+  public boolean isKnown() {
     return !initDigest.isEmpty();
   }
 

@@ -151,10 +151,15 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     GroupId group = replica.group().id();
     BoardEntry listed = mirror.directory().boardOf(group);
     if (mirror.directory().isOfEarlierEra(group)
-        && (listed == null || isSealUnknown(replica, listed))) {
+        && (listed == null || isSealUnknown(replica, listed) || knowsSettingsOf(listed))) {
       changed.add(group);
       timer.setWithin(pause.nanos());
     }
+  }
+
+  /** A replica whose mirror had not heard of the founding may have offered the board first. */
+  private boolean knowsSettingsOf(BoardEntry listed) {
+    return !listed.settings().isKnown() && lost.settingsOfFounding(listed.group()).isPresent();
   }
 
   private static boolean isSealUnknown(Board replica, BoardEntry listed) {
