@@ -478,7 +478,8 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
   /**
    * Brings the mirror up to this server's own replica of the directory, which serves no watch until
    * it has caught up. If the other replicas are lost, it catches up only through {@code
-   * accept-loss}, and that command needs a mirror.
+   * accept-loss} or {@code vouch}, and those need a mirror. So an empty one takes even a state that
+   * awaits its era, and is corrected when that begins.
    */
   private void copyOwnReplica() {
     Board replica = boards.get(DirectoryApp.GROUP);
@@ -486,7 +487,7 @@ public final class MirrorSubscriber implements DirectoryMirror.Listener {
         && replica.group().status() == Group.Status.CATCHING_UP
         && replica.isCreated()
         && (replica.seq() > mirror.seq() || (replica.seq() == mirror.seq() && !mirror.isWhole()))
-        && !replica.awaitsEra()
+        && (mirror.seq() == 0 || !replica.awaitsEra())
         && replica.show() instanceof Answer.Found found) {
       mirror.onEvent(found.snapshot());
     }

@@ -21,6 +21,8 @@ import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Report;
 import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
+import tessera.log.Log;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
@@ -146,6 +148,28 @@ class QuorumLossRecoveryTest extends FleetScenario {
     order(new Command.AcceptLoss(List.of(A, C), Command.ALL_BOARDS, true), B);
 
     fleet.createBoard("south", D, E, F);
+  }
+
+  @Test
+  void aSurvivorThatLosesItsMirrorAsItsEraBeginsCanBeVouchedFor() {
+    fleet = SimulatedFleet.withSeed(9, FleetLayout.of(3));
+    fleet.foundCluster();
+    fleet.runFor(Duration.ofSeconds(1));
+    long former = fleet.server(A).identity().cluster();
+    fleet.wipe(B, C);
+    fleet.runFor(Duration.ofSeconds(3));
+    fleet.order(new Command.AcceptLoss(List.of(B, C), DirectoryApp.NAME, true), A, 1);
+    fleet.runUntil(() -> fleet.server(A).identity().cluster() != former);
+
+    // A start does this to a damaged mirror that has the former id.
+    fleet.server(A).node(0).stack().log().ledger(Log.Namespace.SERVER, 1).erase();
+    fleet.runUntil(() -> fleet.directory().on(A).replica().group().view().roster().era() > 0);
+    fleet.restart(A);
+    fleet.runFor(Duration.ofSeconds(3));
+    order(new Command.Vouch(A, DirectoryApp.NAME, true), A);
+    fleet.restart(B, C);
+
+    fleet.createBoard("south", A, B, C);
   }
 
   @Test
