@@ -7,6 +7,7 @@ import tessera.board.history.BoardCounters;
 import tessera.board.history.HistoryStore;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
+import tessera.liveness.Liveness;
 import tessera.log.Log;
 import tessera.runtime.Clock;
 
@@ -17,6 +18,7 @@ record BoardResources(
     ActiveFormat format,
     Log log,
     Clock clock,
+    Liveness liveness,
     MajorityClock majorityClock,
     StepSender stepSender,
     BoardCounters counters,

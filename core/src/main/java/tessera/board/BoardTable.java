@@ -70,6 +70,7 @@ public final class BoardTable {
             format,
             log,
             clock,
+            liveness,
             new MajorityClock(liveness, clock),
             stepSender,
             BoardCounters.in(metrics),

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tessera.base.ServerId;
@@ -118,6 +119,10 @@ public final class MonitoredServers {
 
   public boolean isAlive(ServerId server) {
     return liveness.verdict(server) == Verdict.ALIVE;
+  }
+
+  boolean missesMajorityOf(List<ServerId> servers) {
+    return liveness.missesMajorityOf(servers);
   }
 
   boolean hasFullDisk(ServerId server) {

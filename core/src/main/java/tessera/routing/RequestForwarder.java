@@ -286,7 +286,7 @@ final class RequestForwarder {
           missing--;
         }
       }
-      return missing == 0;
+      return missing == 0 && !monitoredServers.missesMajorityOf(route.roster().servers());
     }
 
     /**

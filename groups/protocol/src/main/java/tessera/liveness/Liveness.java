@@ -1,5 +1,6 @@
 package tessera.liveness;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -83,6 +84,14 @@ public interface Liveness {
    * verdict, and listeners are not told.
    */
   boolean isOverdue(ServerId server);
+
+  /**
+   * Returns whether most of these servers seem out of reach, although a ration or a backlog delays
+   * the verdict on some. That is reason enough to refuse new work, and listeners are not told.
+   */
+  default boolean missesMajorityOf(List<ServerId> servers) {
+    return false;
+  }
 
   /**
    * Returns whether the latest heartbeat's round trip to the server took longer than the suspicion

@@ -45,6 +45,19 @@ final class PartitionTest extends GroupScenario {
     recover();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"D", "E"})
+  void itRefusesAsSoonIfARationDelaysTheVerdicts(String backlogged) {
+    begin(THREE);
+    fleet.server(new ServerId(backlogged)).backlogFor(ofSeconds(3).toNanos());
+    fleet.runFor(ofSeconds(2));
+    fleet.isolate(D);
+    fleet.runFor(ofSeconds(2));
+
+    assertThat(answerTo(attemptVia(D))).isInstanceOf(Answer.Refused.class);
+    recover();
+  }
+
   /** E and F are two of three, but F has lost its standing, so they can make no view. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
