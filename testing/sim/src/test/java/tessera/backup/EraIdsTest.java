@@ -345,7 +345,9 @@ class EraIdsTest {
 
   private void restore(BackupArchive archive, OptionalLong firstSeq) {
     int lineage = ClusterId.lineageOf(archive.manifest().cluster());
+    Duration elapsed = Duration.ofNanos(fleet.world().nanos());
     fleet = SimulatedFleet.unchecked(100 + ++restores, LAYOUT);
+    fleet.runFor(elapsed); // Every fleet's clocks begin at the same time, and must not go back.
     for (var step : Request.FoundCluster.Step.values()) {
       if (step == Request.FoundCluster.Step.END_RESTORE) {
         var done = new ArrayList<Restore.Summary>();
