@@ -2,6 +2,7 @@ package tessera.sim.check;
 
 import java.util.List;
 import tessera.api.Answer;
+import tessera.api.EraId;
 import tessera.api.Event;
 import tessera.api.Request;
 import tessera.app.StateHash;
@@ -43,6 +44,9 @@ public interface Observer {
    * The edits before it were reported under the numbers at which they were applied.
    */
   default void onEraBegun(ReplicaId copy, View view, long lastSeq, long seq) {}
+
+  /** The replica's state has another era id than before. */
+  default void onEraId(ReplicaId copy, EraId era) {}
 
   /** The message just delivered made the board. */
   default void onCreated(ReplicaId copy, String board) {}

@@ -25,22 +25,29 @@ final class InterruptedCopies implements Observer {
   /** A copy begins within a second, and a peer's silence takes a moment to be noticed. */
   private static final long COPY_NANOS = SECONDS.toNanos(2);
 
-  private record Copy(ReplicaId replica, List<ServerId> peersInReach, long dueNanos) {}
+  private record Copy(ReplicaId replica, List<ServerId> peersInReach, long beganNanos) {
+    long dueNanos() {
+      return beganNanos + COPY_NANOS;
+    }
+  }
 
   private final SimulatedFleet fleet;
   private final List<Copy> underWay = new ArrayList<>();
   private final Map<GroupId, String> names = new HashMap<>();
-  private final Set<GroupId> interrupted = new HashSet<>();
   private final Set<GroupId> neglected = new HashSet<>();
+
+  /** By group, when the latest such snapshot was taken. */
+  private final Map<GroupId, Long> interrupted = new HashMap<>();
 
   InterruptedCopies(SimulatedFleet fleet) {
     this.fleet = fleet;
   }
 
-  boolean includes(String board) {
-    return interrupted.stream()
-        .filter(it -> !neglected.contains(it))
-        .map(names::get)
+  /** Whether the board's history may lack an edit that was first sent at that time. */
+  boolean mayLack(String board, long sentNanos) {
+    return interrupted.entrySet().stream()
+        .filter(it -> !neglected.contains(it.getKey()) && sentNanos <= it.getValue())
+        .map(it -> names.get(it.getKey()))
         .anyMatch(board::equals);
   }
 
@@ -52,8 +59,7 @@ final class InterruptedCopies implements Observer {
   @Override
   public void onMessagesSkipped(ReplicaId copy, List<ServerId> peersInReach) {
     if (!peersInReach.isEmpty()) {
-      underWay.add(
-          new Copy(copy, new ArrayList<>(peersInReach), fleet.world().nanos() + COPY_NANOS));
+      underWay.add(new Copy(copy, new ArrayList<>(peersInReach), fleet.world().nanos()));
     }
   }
 
@@ -61,9 +67,9 @@ final class InterruptedCopies implements Observer {
   public void onCrashed(ServerId server) {
     for (Copy copy : underWay) {
       copy.peersInReach.remove(server);
-      if (fleet.world().nanos() <= copy.dueNanos
+      if (fleet.world().nanos() <= copy.dueNanos()
           && (copy.replica.server().equals(server) || copy.peersInReach.isEmpty())) {
-        interrupted.add(copy.replica.group());
+        interrupted.merge(copy.replica.group(), copy.beganNanos, Math::max);
       }
     }
     underWay.removeIf(copy -> copy.replica.server().equals(server) || copy.peersInReach.isEmpty());
@@ -85,14 +91,14 @@ final class InterruptedCopies implements Observer {
     if (group == null || !group.holdersOfLeavers().contains(server)) {
       return true;
     }
-    if (fleet.world().nanos() > copy.dueNanos) {
+    if (fleet.world().nanos() > copy.dueNanos()) {
       neglected.add(copy.replica.group());
       return true;
     }
     if (!group.waitingFor().containsAll(copy.peersInReach)) {
       return false;
     }
-    interrupted.add(copy.replica.group());
+    interrupted.merge(copy.replica.group(), copy.beganNanos, Math::max);
     return true;
   }
 }
