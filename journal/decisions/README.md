@@ -88,6 +88,7 @@
 - [Optimistic edits in the browser client](optimistic-rebase.md)
 - [Ordering messages: multicast, forwarding to the sequencer, or a rotating token](ordering.md)
 - [Rejections that an accepted loss takes](outcomes-that-a-loss-takes.md)
+- [A former member keeps its history until the board has it](parked-histories.md)
 - [A past state is a base on an edit, and a replay from there](past-states.md)
 - [Pinning a server to its cluster](pinning-the-cluster.md)
 - [Pipelined edits](pipelined-edits.md)

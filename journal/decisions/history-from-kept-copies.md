@@ -41,4 +41,4 @@ One seed in eight of the new scenario hung. The survivor's first new target name
 - A copy cannot know that its very last edit became safe, unless a later entry or a checkpoint says so. That edit stays a gap, and can be read in the copy.
 - Lost edits are asked for at each new view, and otherwise at intervals that grow to 17 minutes.
 - A board that has had no edit in format 13 has no origin, and a copy from before that edit lends nothing.
-- `remove` of an absent server that is down gives its history up. If it returns, it erases that, which is a [known issue](../../docs/known-issues.md#lost-history-and-audit-records).
+- `remove` of an absent server that is down gives its history up. If it returned, it erased that. It now [gives it back](parked-histories.md).

@@ -226,6 +226,23 @@ public sealed interface Command extends Request {
     }
   }
 
+  /**
+   * Asks a member whether it lacks any edit that a former member still has. It answers with {@link
+   * Answer.Reached} if it does not, and otherwise goes on to {@linkplain RecallEdits ask} for them.
+   *
+   * @param bounds for each stretch of those edits, the ordinal before it and its last
+   */
+  record OfferEdits(int group, ServerId holder, List<Long> bounds) implements Command {}
+
+  /**
+   * Asks a former member for the first edits between two {@code seq}s that have no gap between
+   * them. It answers with {@link Answer.Edits} or {@link Answer.Lacking}, and like {@link
+   * BorrowEdits} gives only edits of the board with this origin and era.
+   */
+  record RecallEdits(
+      int group, String board, long origin, String era, long after, long last, long afterOrdinal)
+      implements Command {}
+
   /** A read-only query from one server to a keeper of the whole directory. */
   sealed interface Inquiry extends Command {}
 

@@ -27,6 +27,7 @@ public final class ArchiveStream {
   }
 
   static final long NO_ID = 0;
+  private static final byte[] NO_NOTE = {};
   private static final int MAX_REPLACED_RANGES = 16;
 
   private final Archive archive;
@@ -73,6 +74,7 @@ public final class ArchiveStream {
   private Ranges arrivedDuringSurvey = Ranges.NONE;
 
   private long lineage;
+  private byte[] note = NO_NOTE;
 
   // The unprotected bytes in the last batch that this stream has appended to, and in the one
   // before.
@@ -102,6 +104,7 @@ public final class ArchiveStream {
       replaced = in.remaining() > 0 ? Ranges.read(in) : Ranges.NONE;
       expiredThrough = in.remaining() > 0 ? in.number() : 0;
       successors = in.remaining() > 0 ? Successors.read(in) : Successors.NONE;
+      note = in.remaining() > 0 ? in.bytes() : NO_NOTE;
       isChecked = false;
       archive.register(this);
     }
@@ -177,6 +180,16 @@ public final class ArchiveStream {
     }
   }
 
+  /** Returns what an owner has stored for whoever finds the stream after it, or no bytes. */
+  public byte[] note() {
+    return note.clone();
+  }
+
+  public void setNote(byte[] bytes) {
+    note = bytes.clone();
+    save();
+  }
+
   /** Declares these entries missing, even those that are held, unless they are gone. */
   public void want(Ranges ordinals) {
     markReplaced(ordinals.within(held()));
@@ -245,6 +258,21 @@ public final class ArchiveStream {
   /** Works like {@link #wanted}, and includes the entries that are held elsewhere. */
   public Ranges absent() {
     return declared.plus(unfound).minus(supplied);
+  }
+
+  /** Returns the entries that are held, or would be if their packs were found again. */
+  public Ranges heldOrUnfound() {
+    return Ranges.of(floor, last).minus(declared.minus(supplied));
+  }
+
+  /** Returns the entries that were declared missing while they were held, and maybe others. */
+  public Ranges unconfirmed() {
+    return replaced.within(declared);
+  }
+
+  /** Returns the entries that are known not to be stored, whatever the owner has declared. */
+  public Ranges goneOrUnfound() {
+    return Ranges.of(0, floor).plus(mayHaveUnread() ? Ranges.NONE : unfound.minus(supplied));
   }
 
   public long floor() {
@@ -329,6 +357,22 @@ public final class ArchiveStream {
     read(page, Math.max(page.last(), through), done, failed);
   }
 
+  /**
+   * Works like {@link #readUnconfirmed}, even beyond the last ordinal. The page stays empty only if
+   * every pack could be read.
+   */
+  public void readStored(EntryPage page, Runnable done, Runnable failed) {
+    long through = isGone(page.last() + 1) ? page.last() : page.end();
+    Runnable onRead =
+        () -> {
+          if (!page.isFull() && held().contains(page.last() + 1)) {
+            archive.surveySoon();
+          }
+          (page.entries().isEmpty() && !(isChecked && archive.hasReadAll()) ? failed : done).run();
+        };
+    read(page, through, onRead, failed);
+  }
+
   /** Returns the lowest ordinal after which all entries up to this one are held. */
   public long heldAfter(long ordinal) {
     return held().runEndingAt(ordinal);
@@ -369,6 +413,7 @@ public final class ArchiveStream {
     replaced = Ranges.NONE;
     successors = Successors.NONE;
     lineage = 0;
+    note = NO_NOTE;
     floor = 0;
     expiredThrough = 0;
     elsewhereThrough = 0;
@@ -536,6 +581,9 @@ public final class ArchiveStream {
     ages.write(out);
     replaced.write(out);
     successors.write(out.number(expiredThrough));
+    if (note.length > 0) {
+      out.bytes(note);
+    }
     return out.toBytes();
   }
 }

@@ -89,11 +89,11 @@ public record Ranges(List<Range> ranges) {
     return new Ranges(ranges);
   }
 
-  void write(Encoder out) {
+  public void write(Encoder out) {
     out.list(ranges, (range, to) -> to.number(range.after).number(range.last));
   }
 
-  static Ranges read(Decoder in) {
+  public static Ranges read(Decoder in) {
     return in.list(from -> of(from.number(), from.number())).stream().reduce(NONE, Ranges::plus);
   }
 }

@@ -82,7 +82,7 @@ public final class BoardTable {
             new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock));
     metrics.gauge(
         "parked_histories",
-        "Histories that are kept for boards on which a stand-in has this server's place.",
+        "Histories of boards that this server has left, which it may yet have to give back.",
         Metrics.Merge.SUM,
         parkedHistories()::size);
   }
@@ -205,7 +205,7 @@ public final class BoardTable {
     return status == Group.Status.STALLED || status == Group.Status.CATCHING_UP;
   }
 
-  /** Erases a dissolved group's history, ends its watches, and answers its requests. */
+  /** Erases or parks an erased replica's history, ends its watches, and answers its requests. */
   public void close(GroupId id) {
     Board board = byId.remove(id);
     if (board != null) {

@@ -8,6 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -30,6 +32,7 @@ import tessera.base.ServerId;
 import tessera.board.history.EditHistory;
 import tessera.board.history.HistoryPage;
 import tessera.board.history.Origin;
+import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.SeqJumps;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
@@ -41,10 +44,10 @@ import tessera.runtime.Clock;
  * has been replaced.
  *
  * <p>A copy goes over all that is missing in passes, and is never given up. Edits that every other
- * member has said that it lacks, and that no kept copy lends, are <em>lost</em>: nobody waits for
- * them any more, but they are still asked for now and then. A member that is silent may have them,
- * however long that lasts. It is passed over only if they have expired, or more members than are
- * silent have discarded them.
+ * member has said that it lacks, and that no former member or kept copy lends, are <em>lost</em>:
+ * nobody waits for them any more, but they are still asked for now and then. A member that is
+ * silent may have them, however long that lasts. It is passed over only if they have expired, or
+ * more members than are silent have discarded them.
  *
  * <p>A replica that is catching up copies too, since it may never meet a majority. It only takes
  * what its peers give, and leaves every conclusion from a lack until it has caught up.
@@ -69,14 +72,23 @@ public final class HistoryCopier {
     void lend(Command.BorrowEdits wish, Consumer<Answer> answer);
   }
 
+  /** Sends a command to one lane, and answers exactly once. */
+  public interface Caller {
+    void call(ServerId lane, Command command, long deadlineNanos, Consumer<Answer> answer);
+  }
+
   /** What the fleet's plan for a board means for its history. */
   public interface Plan {
     /** Whether a peer's disk is known not to return, so that it need not answer. */
     boolean isGivenUp(ServerId peer);
 
-    /** Whether a server that is off the roster has some of the history, and will return. */
-    default boolean hasAbsentee(Group group) {
-      return false;
+    /** Returns the servers that are off the roster, and are expected back with their history. */
+    default List<ServerId> absenteesOf(Group group) {
+      return List.of();
+    }
+
+    default boolean isUp(ServerId server) {
+      return true;
     }
 
     /** Whether this replica can do without the edits that it lacks, for now. */
@@ -86,6 +98,7 @@ public final class HistoryCopier {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
+  private static final Answer NOT_NOW = BoardRefusals.overloaded("that history is being copied");
   private static final int MAX_BOARDS_AT_ONCE = 4;
   private static final int MAX_GAPS_SHOWN = 16;
   private static final int FIRST_PAGE_EDITS = 32;
@@ -115,6 +128,7 @@ public final class HistoryCopier {
   private static final int MAX_DOUBLINGS_IF_LOST = 10;
 
   private final ServerId self;
+  private final BoardTable boards;
   private final Archive archive;
   private final Sender sender;
   private final Plan plan;
@@ -128,6 +142,7 @@ public final class HistoryCopier {
   private int running;
   private Runnable listener = () -> {};
   private Lender lender = (wish, answer) -> answer.accept(new Answer.Edits(List.of()));
+  private Caller caller = (lane, command, deadline, answer) -> answer.accept(NOT_NOW);
 
   /** Create it before any listener of the table that asks whether it {@link #isBusy}. */
   public HistoryCopier(
@@ -137,6 +152,7 @@ public final class HistoryCopier {
         metrics.counter(
             "history_edits_lost_total", "Edits that were found in no replica's history.");
     this.self = self;
+    this.boards = boards;
     this.archive = boards.archive();
     this.sender = sender;
     this.clock = clock;
@@ -160,6 +176,46 @@ public final class HistoryCopier {
 
   public void useLender(Lender lender) {
     this.lender = lender;
+  }
+
+  public void useCaller(Caller caller) {
+    this.caller = caller;
+  }
+
+  /** Answers a member that asks this lane as a former one. */
+  public void onRecall(Command.RecallEdits wish, Consumer<Answer> answer) {
+    if (boards.get(new GroupId(wish.group())) != null) {
+      answer.accept(NOT_NOW);
+    } else {
+      boards.parkedHistories().lend(wish, answer);
+    }
+  }
+
+  /**
+   * Answers a former member. This replica has applied all that the other had, once it has delivered
+   * a view without it.
+   */
+  public Answer onOffer(Command.OfferEdits offer) {
+    Board board = boards.get(new GroupId(offer.group()));
+    if (board == null
+        || !board.canAnswer()
+        || !board.isWorking()
+        || board.group().isLeaving()
+        || board.group().view().roster().contains(offer.holder())) {
+      return NOT_NOW;
+    }
+    Ranges offered = Ranges.NONE;
+    for (int i = 1; i < offer.bounds().size(); i += 2) {
+      offered = offered.plus(Ranges.of(offer.bounds().get(i - 1), offer.bounds().get(i)));
+    }
+    if (board.editHistory().lacksNoneOf(offered)) {
+      return new Answer.Reached(board.seq());
+    }
+    Copy copy = unfinished.get(board.group().id());
+    if (copy != null) {
+      copy.onOffer(offer.holder());
+    }
+    return NOT_NOW;
   }
 
   /** Returns the first stretches of edits that this replica has found to be lost. */
@@ -238,6 +294,9 @@ public final class HistoryCopier {
     /** In the order in which they are asked. */
     private final List<ServerId> peers = new ArrayList<>();
 
+    /** The former members that have offered some of the missing edits. */
+    private final Set<ServerId> offerers = new LinkedHashSet<>();
+
     private int pageEdits = FIRST_PAGE_EDITS;
 
     /** This doubles with each round in which every page arrives. */
@@ -289,6 +348,15 @@ public final class HistoryCopier {
       if (isResting && (hasJustCaughtUp || view != board.group().view().number())) {
         failures = 0;
         rest.setWithin(0);
+      }
+    }
+
+    void onOffer(ServerId holder) {
+      if (offerers.add(holder)) {
+        failures = 0;
+        if (isResting) {
+          rest.setWithin(0);
+        }
       }
     }
 
@@ -436,14 +504,15 @@ public final class HistoryCopier {
     }
 
     /**
-     * Asks one peer after another for a page, and at last this replica's disk and the kept copies.
+     * Asks one peer after another for a page, and at last the former members, this replica's disk
+     * and the kept copies.
      */
     private final class Inquiry {
       private final Request.HistoryCopy request;
       private final long after;
       private long lackingThrough;
       private int asked;
-      private int silent = plan.hasAbsentee(board.group()) ? 1 : 0;
+      private int silent;
       private int discarders;
       private boolean isExpired;
       private final boolean mayConclude = !board.isCatchingUp();
@@ -548,7 +617,68 @@ public final class HistoryCopier {
           onCopied(fetchedBytes); // Later pages have arrived, so the lack may be a smaller one.
         } else if (!mayConclude) {
           skipThrough(lackingThrough);
-        } else if (silent > 0 && discarders <= silent && !isExpired) {
+        } else if (silent > 0 || isExpired) {
+          // No peer has confirmed a former member's last hashes, so members go first.
+          silent += plan.absenteesOf(board.group()).isEmpty() ? 0 : 1;
+          onAllLacking();
+        } else {
+          var formers = new LinkedHashSet<>(plan.absenteesOf(board.group()));
+          offerers.removeAll(peers);
+          formers.addAll(offerers);
+          recallFrom(formers.iterator());
+        }
+      }
+
+      private void recallFrom(Iterator<ServerId> formers) {
+        if (!formers.hasNext()) {
+          onAllLacking();
+          return;
+        }
+        ServerId former = formers.next();
+        if (!offerers.contains(former) && !plan.isUp(former)) {
+          silent++;
+          recallFrom(formers);
+          return;
+        }
+        SeqJumps jumps = board.jumps();
+        long afterSeq = jumps.seqOf(after + 1) - 1;
+        long lastSeq = Math.min(jumps.seqOf(lackingThrough), jumps.nextGapFrom(afterSeq + 1));
+        EraId era = board.machine().eraId();
+        int group = board.group().id().number();
+        caller.call(
+            former,
+            new Command.RecallEdits(
+                group, board.name(), history.origin(), era.toString(), afterSeq, lastSeq, after),
+            clock.nanos() + PAGE_NANOS,
+            answer -> {
+              if (!isCurrent()) {
+                return;
+              }
+              List<Entry> entries = history.entriesIn(answer, afterSeq, lastSeq);
+              if (!era.equals(board.machine().eraId())) {
+                skipThrough(lackingThrough);
+              } else if (!entries.isEmpty()) {
+                take(answer, entries);
+                onCopied(fetchedBytes);
+              } else {
+                onNotRecalled(former, answer);
+                recallFrom(formers);
+              }
+            });
+      }
+
+      /** One that is silent offers its edits again if it still has any. */
+      private void onNotRecalled(ServerId former, Answer answer) {
+        if (answer instanceof Answer.Lacking lacking && lacking.lastOrdinal() > after) {
+          lackingThrough = Math.min(lackingThrough, lacking.lastOrdinal());
+        } else {
+          offerers.remove(former);
+          silent++;
+        }
+      }
+
+      private void onAllLacking() {
+        if (silent > 0 && discarders <= silent && !isExpired) {
           onSilence();
         } else {
           history.salvage(after, lackingThrough, this::onSalvaged);

@@ -386,6 +386,10 @@ public final class Lane {
         surveys.fleetSurvey.gather(survey, answer::accept);
       } else if (request instanceof Command.ClaimStop claim) {
         answer.accept(surveys.fleetSurvey.claims().onClaim(claim));
+      } else if (request instanceof Command.OfferEdits offer) {
+        answer.accept(requests.historyCopier.onOffer(offer));
+      } else if (request instanceof Command.RecallEdits wish) {
+        requests.historyCopier.onRecall(wish, answer);
       } else if (request instanceof Command.Rescue rescue) {
         Vouching.obey(rescue, siblings.map(lane -> lane.surveys.statusReporter), answer);
       } else if (request instanceof Command command) {

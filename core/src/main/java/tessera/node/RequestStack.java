@@ -9,6 +9,7 @@ import tessera.api.Siblings;
 import tessera.base.ServerId;
 import tessera.board.BoardTable;
 import tessera.board.HistoryCopier;
+import tessera.control.fleet.HistoryOffers;
 import tessera.control.fleet.HistoryPlan;
 import tessera.control.survey.AuditCopies;
 import tessera.directory.DirectoryMirror;
@@ -20,6 +21,7 @@ import tessera.group.api.Roster;
 import tessera.kept.CopyRefill;
 import tessera.routing.Route;
 import tessera.routing.Router;
+import tessera.routing.ServerRequestHandler;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
@@ -58,7 +60,7 @@ final class RequestStack {
             clock,
             deadlines);
     this.resolver = new BoardResolver(mirror, directory, locations, boards, router, clock);
-    var historyPlan = new HistoryPlan(name, mirror, boards, stack.groups());
+    var historyPlan = new HistoryPlan(name, mirror, boards);
     this.historyCopier =
         new HistoryCopier(
             name,
@@ -72,7 +74,24 @@ final class RequestStack {
             historyPlan,
             clock,
             stack.metrics());
-    historyPlan.applyTo(historyCopier, clock);
+    historyPlan.applyTo(historyCopier);
+    HistoryCopier.Caller caller =
+        (lane, command, deadlineNanos, answer) ->
+            router.submit(
+                new Route(lane.name(), ServerRequestHandler.GROUP, new Roster(List.of(lane))),
+                command,
+                deadlineNanos,
+                reply -> answer.accept(reply.answer()));
+    historyCopier.useCaller(caller);
+    new HistoryOffers(
+            name,
+            mirror,
+            directoryStack.directoryForwarder,
+            boards.parkedHistories(),
+            stack.groups(),
+            caller,
+            clock)
+        .start();
 
     this.inspector =
         new ClusterInspector(

@@ -203,6 +203,8 @@ class CodecsTest {
                 "recovered-7.north", "s1/7/1", 2, Command.CopyPiece.Kind.HISTORY, JSON),
             new Command.FindCopies("north"),
             new Command.BorrowEdits("recovered-7.north", -5, "0", 3, 9),
+            new Command.OfferEdits(7, S1, List.of(3L, Long.MAX_VALUE)),
+            new Command.RecallEdits(7, "north", -5, "0", 3, 9, 2),
             new Command.DenyCopy("recovered-7.north", SOME),
             new Command.PlanCopies(S1, List.of("recovered-7.north")),
             new Command.LocateCopy("recovered-7.north"),

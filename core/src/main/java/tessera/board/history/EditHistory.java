@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.EraId;
 import tessera.api.Event;
 import tessera.api.HistoryGaps;
 import tessera.api.HistoryItem;
@@ -67,8 +68,13 @@ public final class EditHistory {
   private long lastTrusted;
   private long discardedElsewhere;
 
-  /** What an earlier replica had trusted, for as long as this one has no state. */
+  /** Whether the history is that of an earlier replica, and this one has no state yet. */
+  private boolean isInherited;
+
+  /** What that replica had trusted. */
   private long lastInherited;
+
+  private boolean isInDoubt;
 
   /** Beyond this ordinal, what the replica has recorded itself may well be wrong. */
   private long lastUnrefuted = Long.MAX_VALUE;
@@ -80,12 +86,13 @@ public final class EditHistory {
     this.counters = counters;
     this.owner = owner;
     Ledger ledger = store.log().ledger(Log.Namespace.HISTORY, group.id().number());
-    ArchiveStream parked = store.parked().take(group.id());
-    this.stream = parked != null ? parked : store.archive().open(ledger, owner);
+    ParkedHistory parked = store.parked().take(group.id());
+    this.stream = parked != null ? parked.stream : store.archive().open(ledger, owner);
     stream.setOwner(owner);
-    this.lastInherited = parked != null ? ParkedHistories.lastTrustedIn(parked) : 0;
+    this.isInherited = parked != null;
+    this.lastInherited = parked != null ? ParkedHistory.lastTrustedIn(stream) : 0;
     store.claim(group.id().number());
-    this.former = store.formerOf(group.id().number());
+    this.former = parked != null ? parked.former : store.formerOf(group.id().number());
     if (store.claim(LoggedHistory.copiesLedgerOf(group)) || ledger.lastIndex() > 0) {
       beginImport();
     }
@@ -144,7 +151,7 @@ public final class EditHistory {
 
   private void append(
       long seq, long millis, StateHash hash, long view, EditPart part, byte @Nullable [] base) {
-    lastInherited = 0;
+    isInherited = false;
     if (!isBeingImported(seq)) {
       stream.append(
           jumps.ordinalOf(seq),
@@ -246,10 +253,14 @@ public final class EditHistory {
     if (group.logEra() < group.roster().era()) {
       beforeLoss();
     }
+    distrustLatest();
+  }
+
+  private void distrustLatest() {
     stream.protect();
     // A stream that has outlived its log knows better than the replica whose edits it has.
     stream.setLineage(lastTrusted == 0 ? Math.max(stream.lineage(), lineage()) : lineage());
-    stream.want(Ranges.of(Math.max(lastTrusted, lastInherited), OPEN_END));
+    stream.want(Ranges.of(isInherited ? lastInherited : lastTrusted, OPEN_END));
   }
 
   /** Reads the history's part of a snapshot. The result must then be told the snapshot's seq. */
@@ -286,7 +297,7 @@ public final class EditHistory {
     stream.endAt(ordinal);
     lastInSnapshot = ordinal;
     lastTrusted = ordinal;
-    lastInherited = 0;
+    isInherited = false;
   }
 
   /** Passes over what {@link #write} wrote. It fills in the jumps, and returns the origin. */
@@ -322,8 +333,14 @@ public final class EditHistory {
     return new KeptHistory(stream, former.frozenAt(group.logEra(), lastUnrefuted), false);
   }
 
-  /** The former histories go along, since they may have edits that had yet to be copied. */
+  /**
+   * The former histories go along, since they may have edits that had yet to be copied. A history
+   * that was only inherited stays to be parked again, since the copy has no state to read it by.
+   */
   void handOverTo(ArchiveStream heir, FormerHistories ofHeir) {
+    if (isInherited) {
+      return;
+    }
     cancelImport();
     ofHeir.takeOver(former, group.logEra(), lastUnrefuted);
     heir.takeOver(stream);
@@ -336,23 +353,51 @@ public final class EditHistory {
     }
   }
 
-  /** Ends the replica's use of the history, and parks it if the server is expected back. */
-  public void close() {
+  public void onStatusChanged() {
+    isInDoubt = group.status() == Group.Status.DIVERGED;
+  }
+
+  /**
+   * Ends the replica's use of the history, and parks it unless the group has ended here.
+   *
+   * @param era that of the replica's state, or null if it has none
+   */
+  public void close(@Nullable EraId era) {
     if (stream.isBlank()
         || upgrade != null
-        || group.isSuperseded()
-        || !store.parked().isExpectedBack(group.id())) {
+        || !store.mayPark()
+        || !store.parked().mayPark(group.id())) {
       erase();
-    } else {
-      former.release();
-      store.parked().add(group.id(), stream);
-      onMessagesSkipped();
+      return;
     }
+    lastUnrefuted = isInDoubt ? Math.min(lastUnrefuted, lastTrusted) : lastUnrefuted;
+    var spared = new FormerHistories(store, group.id().number());
+    spared.takeOver(former, group.logEra(), lastUnrefuted);
+    if (!isInherited) {
+      stream.setNote(labelIn(era).toBytes());
+    }
+    store.parked().add(group.id(), new ParkedHistory(stream, spared, true));
+    distrustLatest();
+  }
+
+  private ParkedHistory.Label labelIn(@Nullable EraId era) {
+    if (era == null) {
+      return ParkedHistory.Label.unknown(stream);
+    }
+    // A replica that has restarted may have recorded more than it has delivered again. After a
+    // loss, such entries may be other edits than the board's.
+    Ranges unconfirmed =
+        lineage() == 0
+            ? stream.unconfirmed().plus(Ranges.of(stream.last(), OPEN_END))
+            : Ranges.NONE;
+    Ranges held = stream.heldOrUnfound().within(Ranges.of(0, isInDoubt ? lastTrusted : OPEN_END));
+    return new ParkedHistory.Label(
+        origin, era, held.plus(unconfirmed.within(Ranges.of(0, lastUnrefuted))));
   }
 
   public void erase() {
     cancelImport();
-    lastInherited = 0;
+    isInherited = false;
     lastTrusted = 0;
     former.release();
     stream.erase();
@@ -407,6 +452,11 @@ public final class EditHistory {
    */
   public boolean isIncomplete() {
     return !stream.isChecked() || !stream.missing().minus(lost()).isEmpty();
+  }
+
+  /** Returns whether none of these edits is missing, as far as a survey has shown. */
+  public boolean lacksNoneOf(Ranges ordinals) {
+    return stream.isChecked() && isSettled() && stream.missing().within(ordinals).isEmpty();
   }
 
   /** Returns the missing ordinals that every other member has said that it lacks too. */

@@ -17,6 +17,7 @@ import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
 import tessera.base.CopyRoom;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.group.api.SetAsideCopy;
@@ -100,22 +101,41 @@ public final class HistoryStore {
     return archive.open(log.ledger(Log.Namespace.HISTORY, ledger), KeptHistory.NO_OWNER);
   }
 
-  /** Erases what a crash has left of erased replicas, once all others have been opened. */
+  /**
+   * Parks the histories that no replica has opened. It erases what a crash has left of copies, and
+   * of groups that are over.
+   */
   public void onRecovered() {
+    for (int number : List.copyOf(unclaimed)) {
+      if (number >= 0 && mayPark() && parked.mayRecover(new GroupId(number))) {
+        park(new GroupId(number));
+      }
+    }
     found.keySet().stream()
         .filter(owner -> owner != OF_A_COPY)
         .sorted()
         .forEach(owner -> formerOf(owner).release());
-    for (int number : unclaimed) {
-      Ledger ledger = log.ledger(Log.Namespace.HISTORY, number);
-      if (number >= 0 && parked.isExpectedBack(new GroupId(number))) {
-        parked.recover(new GroupId(number), archive.open(ledger, KeptHistory.NO_OWNER));
-      } else {
-        ledger.erase();
-      }
-    }
+    unclaimed.forEach(number -> log.ledger(Log.Namespace.HISTORY, number).erase());
     unclaimed.clear();
     archive.start();
+  }
+
+  private void park(GroupId group) {
+    Ledger ledger = log.ledger(Log.Namespace.HISTORY, group.number());
+    if (ledger.lastIndex() > 0) {
+      return; // It is from before format 11, and only its replica could import it.
+    }
+    ArchiveStream stream = archive.open(ledger, KeptHistory.NO_OWNER);
+    if (!stream.isBlank()) {
+      claim(group.number());
+      parked.add(
+          group, ParkedHistory.recover(stream, formerOf(group.number()), parked.hasLeft(group)));
+    }
+  }
+
+  /** Servers of an earlier format could not say that they have the edits. */
+  boolean mayPark() {
+    return log.format() >= Formats.PARKED_HISTORIES;
   }
 
   /**

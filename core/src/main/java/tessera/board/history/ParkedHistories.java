@@ -3,87 +3,104 @@ package tessera.board.history;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.archive.ArchiveStream;
-import tessera.archive.Ranges;
-import tessera.archive.Retention;
+import tessera.api.Answer;
+import tessera.api.Command;
 import tessera.group.api.GroupId;
 
 /**
- * The histories of replicas that have been erased, but whose server is expected back on the roster.
- * The next replica takes its history over, and copies only the edits that it has missed.
- *
- * <p>Nothing more is stored for that. A parked stream lacks all edits after the last trusted one,
- * just as one does whose replica is about to log a peer's snapshot.
+ * The histories that have outlived their replicas. The other members had these edits when this
+ * server was taken off the roster, but it may have been away for long since, and they may have lost
+ * them. So one is erased only with its group, or when its board has {@linkplain #release said that
+ * it has them}.
  */
 public final class ParkedHistories {
-  private static final ArchiveStream.Owner NO_REPLICA =
-      new ArchiveStream.Owner() {
-        @Override
-        public Retention retention() {
-          return Retention.UNKNOWN;
-        }
+  /** What this server knows of the groups that it has no replica of. */
+  public interface Groups {
+    /** Whether this server has a record of having left the group. */
+    boolean hasLeft(GroupId group);
 
-        @Override
-        public void onMissingChanged() {}
-      };
+    /** Whether the group was purged or abandoned, or has no history of users' edits. */
+    boolean isOver(GroupId group);
 
-  private final Map<GroupId, ArchiveStream> streams = new LinkedHashMap<>();
-  private Predicate<GroupId> isExpectedBack = group -> false;
-
-  /** Sets what says whether this server has left a group, and may return to it. */
-  public void useExpectation(Predicate<GroupId> isExpectedBack) {
-    this.isExpectedBack = isExpectedBack;
+    /** Is called when a history has been parked. */
+    default void onParked() {}
   }
 
-  /** Erases the histories that are no longer needed. */
+  private final Map<GroupId, ParkedHistory> parked = new LinkedHashMap<>();
+  private @Nullable Groups groups;
+
+  /** No history is parked without this. */
+  public void useGroups(Groups groups) {
+    this.groups = groups;
+  }
+
+  public List<GroupId> groups() {
+    return List.copyOf(parked.keySet());
+  }
+
+  /** Erases the histories of groups that have ended here. */
   public void review() {
-    List.copyOf(streams.keySet()).forEach(this::review);
+    groups().forEach(this::review);
   }
 
   private void review(GroupId group) {
-    ArchiveStream stream = streams.get(group);
-    if (stream != null && !isExpectedBack(group)) {
-      streams.remove(group);
-      stream.erase();
+    ParkedHistory history = parked.get(group);
+    if (history != null && !(history.hasLeft ? mayPark(group) : mayRecover(group))) {
+      release(group, history);
+    }
+  }
+
+  public @Nullable ParkedHistory get(GroupId group) {
+    return parked.get(group);
+  }
+
+  /** Erases the history, unless a replica has taken it over meanwhile. */
+  public void release(GroupId group, ParkedHistory history) {
+    if (parked.remove(group, history)) {
+      history.erase();
+    }
+  }
+
+  /** Answers a member of a group that has no replica on this lane. */
+  public void lend(Command.RecallEdits wish, Consumer<Answer> answer) {
+    var group = new GroupId(wish.group());
+    review(group);
+    ParkedHistory history = parked.get(group);
+    if (history == null) {
+      answer.accept(new Answer.Lacking(Long.MAX_VALUE, false));
+    } else {
+      history.lend(wish, answer);
     }
   }
 
   public int size() {
-    return streams.size();
+    return parked.size();
   }
 
-  boolean isExpectedBack(GroupId group) {
-    return isExpectedBack.test(group);
+  boolean hasLeft(GroupId group) {
+    return groups != null && groups.hasLeft(group);
   }
 
-  void add(GroupId group, ArchiveStream stream) {
-    stream.setOwner(NO_REPLICA);
-    streams.put(group, stream);
+  /** A group that is dissolved or disowned leaves no record of this server's leaving. */
+  boolean mayPark(GroupId group) {
+    return hasLeft(group) && mayRecover(group);
   }
 
-  /** Takes a stream that a start has found without a replica, or erases it if it was not parked. */
-  void recover(GroupId group, ArchiveStream stream) {
-    long trusted = lastTrustedIn(stream);
-    if (!stream.missing().contains(EditHistory.OPEN_END)) {
-      stream.erase();
-    } else {
-      add(group, stream);
-      stream.endAt(trusted); // Surveys look for no edits until they know the end.
-      stream.want(Ranges.of(trusted, EditHistory.OPEN_END));
+  boolean mayRecover(GroupId group) {
+    return groups != null && !groups.isOver(group);
+  }
+
+  void add(GroupId group, ParkedHistory history) {
+    parked.put(group, history);
+    if (groups != null) {
+      groups.onParked();
     }
   }
 
-  @Nullable ArchiveStream take(GroupId group) {
+  @Nullable ParkedHistory take(GroupId group) {
     review(group);
-    return streams.remove(group);
-  }
-
-  static long lastTrustedIn(ArchiveStream stream) {
-    List<Ranges.Range> missing = stream.missing().ranges();
-    return stream.missing().contains(EditHistory.OPEN_END)
-        ? missing.get(missing.size() - 1).after()
-        : 0;
+    return parked.remove(group);
   }
 }

@@ -1,22 +1,14 @@
 package tessera.control.fleet;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.List;
-import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.board.HistoryCopier;
 import tessera.directory.BoardEntry;
-import tessera.directory.Directory;
-import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.group.api.Group;
-import tessera.group.api.GroupId;
-import tessera.group.replica.ReplicaManager;
-import tessera.runtime.Clock;
 
 /**
  * Tells this server's histories what the directory wants of them. A stand-in copies none while a
@@ -24,28 +16,18 @@ import tessera.runtime.Clock;
  * where it would push out older edits, and leaves the history with the copies that it had.
  */
 public final class HistoryPlan implements HistoryCopier.Plan {
-  private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
-
   private final ServerId self;
   private final DirectoryMirror mirror;
   private final BoardTable boards;
-  private final ReplicaManager groups;
 
-  public HistoryPlan(
-      ServerId self, DirectoryMirror mirror, BoardTable boards, ReplicaManager groups) {
+  public HistoryPlan(ServerId self, DirectoryMirror mirror, BoardTable boards) {
     this.self = self;
     this.mirror = mirror;
     this.boards = boards;
-    this.groups = groups;
   }
 
-  /**
-   * Call it before the log is recovered, and before the mirror gets a listener that asks the
-   * copier.
-   */
-  public void applyTo(HistoryCopier copier, Clock clock) {
-    Clock.Timer reviewer = clock.timer(boards.parkedHistories()::review);
-    boards.parkedHistories().useExpectation(this::isExpectedBack);
+  /** Call it before the mirror gets a listener that asks the copier. */
+  public void applyTo(HistoryCopier copier) {
     mirror.addListener(
         new DirectoryMirror.Listener() {
           @Override
@@ -53,13 +35,6 @@ public final class HistoryPlan implements HistoryCopier.Plan {
             Board replica = boards.get(board.group());
             if (replica != null) {
               copier.onPlanChanged(replica);
-            }
-          }
-
-          @Override
-          public void onAdvanced(Event event) {
-            if (boards.parkedHistories().size() > 0) {
-              reviewer.setWithin(REVIEW_NANOS);
             }
           }
         });
@@ -71,11 +46,11 @@ public final class HistoryPlan implements HistoryCopier.Plan {
   }
 
   @Override
-  public boolean hasAbsentee(Group group) {
+  public List<ServerId> absenteesOf(Group group) {
     BoardEntry board = mirror.directory().boardOf(group.id());
-    return board != null
-        && board.regulars() != null
-        && !group.roster().servers().containsAll(board.regulars());
+    return board == null || board.regulars() == null
+        ? List.of()
+        : board.regulars().stream().filter(it -> !group.roster().contains(it)).toList();
   }
 
   @Override
@@ -96,24 +71,9 @@ public final class HistoryPlan implements HistoryCopier.Plan {
     return !holdsUpLeaver && whole > board.replicas() / 2;
   }
 
-  private boolean isUp(ServerId server) {
+  @Override
+  public boolean isUp(ServerId server) {
     FleetPosition position = mirror.directory().position(server);
     return position != null && !position.isDown();
-  }
-
-  /**
-   * A returning server may hear from its group before its mirror has caught up. So it keeps its
-   * history until the directory has shown a plan without it.
-   */
-  private boolean isExpectedBack(GroupId group) {
-    Directory directory = mirror.directory();
-    BoardEntry board = directory.boardOf(group);
-    boolean isWanted =
-        board == null
-            ? !directory.isOrphan(group)
-            : board.isRegular(self) || board.intended().contains(self);
-    return isWanted
-        && !group.equals(DirectoryApp.GROUP)
-        && groups.rosterInTombstone(group).isPresent();
   }
 }

@@ -104,11 +104,18 @@ public final class LocalStatusReporter {
             List.of(groups.incarnation()),
             null,
             null,
-            mirror.directory().isBeingEmptied(self) && auditCopies.get().arePassedOn(),
+            isClosed(),
             boards.lacksRoom() ? List.of(self) : null,
             liveness.holdsOthersUp() ? List.of(new Report.SlowLane(self, tokens)) : null,
             liveness.vitals(self).busyPercent());
     return new Report.Findings(List.of(vitals), replicas);
+  }
+
+  private boolean isClosed() {
+    return mirror.directory().isBeingEmptied(self)
+        && auditCopies.get().arePassedOn()
+        && boards.parkedHistories().groups().stream()
+            .allMatch(group -> mirror.directory().boardOf(group) == null);
   }
 
   private List<Report.Replica> troubled() {

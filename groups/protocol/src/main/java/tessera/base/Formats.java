@@ -139,6 +139,9 @@ public final class Formats {
   /** A snapshot names the origin of its history, which takes lost edits back from kept copies. */
   public static final int BORROWED_HISTORY = 13;
 
+  /** A former member keeps its history, and lends from it, until the members lack none of it. */
+  public static final int PARKED_HISTORIES = 13;
+
   /** Format 11 has wire version 8, and the two rise together from there. */
   private static final int WIRE_LAG = 3;
 

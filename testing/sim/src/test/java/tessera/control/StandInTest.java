@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.PastRequest;
@@ -127,12 +126,11 @@ class StandInTest extends FleetScenario {
   void theDrainOfAnAbsenteeWithTheLastHistoryWaits() {
     ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
     order(new Command.Drain(absentee), A);
-    fleet.runFor(HALF_A_MINUTE);
-    fleet.restart(absentee);
-    fleet.runFor(Duration.ofMinutes(2));
+    fleet.runFor(HALF_A_MINUTE.plusMinutes(2));
     assertThat(status(A).changes()).anyMatch(change -> change.kind().equals("drain"));
 
     order(new Command.Undrain(absentee), A);
+    fleet.restart(absentee);
     awaitHomes();
 
     assertThat(fleet.counts().getOrDefault("history_edits_lost_total", 0L)).isZero();
@@ -140,9 +138,6 @@ class StandInTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a drained absentee does not return to the roster, and lends nothing from outside it",
-      withExceptions = Violation.class)
   void anAbsenteeWithTheLastHistoryGivesItBackWhileItIsDrained() {
     ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
     order(new Command.Drain(absentee), A);
@@ -152,6 +147,10 @@ class StandInTest extends FleetScenario {
 
     Answer page = ask(new Request.History("b0", 0, 1), A);
     Violation.require(page instanceof Answer.Edits, "the history can be read", "%s", page);
+    await(() -> status(A).changes().isEmpty());
+    fleet.crash(absentee);
+    assertThat(fleet.counts().getOrDefault("history_edits_lost_total", 0L)).isZero();
+    assertHistoryVia(A);
   }
 
   @Test
@@ -178,9 +177,6 @@ class StandInTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server erases the history of a board to which it is not expected back",
-      withExceptions = Violation.class)
   void thatHistoryIsNotErasedIfTheRemovedServerReturns() {
     ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
     order(new Command.Remove(absentee), A);
