@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Parameters;
 import tessera.bench.readers.Readers;
 import tessera.bench.rig.Launcher;
 import tessera.bench.workload.Step;
+import tessera.client.Feed;
 
 /** The {@code ./tessera bench read} command. It exits as {@link Bench} does. */
 @Command(
@@ -40,6 +42,12 @@ final class ReadCommand implements Callable<Integer> {
       description = "How many share the feed; 16 by default.")
   int consumers = 16;
 
+  @Option(names = "--parts", paramLabel = "N", description = "The machines that share those.")
+  int parts = 1;
+
+  @Option(names = "--part", paramLabel = "I", description = "Which of them this is, from 1.")
+  int part = 1;
+
   @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "At once by default.")
   @Nullable Long startAt;
 
@@ -53,10 +61,14 @@ final class ReadCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     List<Step> plan = Step.parse(String.join(" ", steps));
     String admin = secretFile != null ? Launcher.OWN.adminToken(secretFile) : token;
-    if (admin == null || consumers < 1) {
+    if (admin == null || part < 1 || part > Math.min(parts, consumers)) {
       throw new IllegalArgumentException("this needs --token or --secret-file, and a consumer");
     }
-    try (var readers = new Readers(urls, admin, glob, consumers)) {
+    List<Feed> feeds =
+        IntStream.iterate(part - 1, i -> i < consumers, i -> i + parts)
+            .mapToObj(i -> Feed.of(glob).part(i, consumers).fromNow())
+            .toList();
+    try (var readers = new Readers(urls, admin, glob, feeds)) {
       readers.take(
           plan, startAt == null ? System.currentTimeMillis() : 1_000 * startAt, System.out);
       return readers.sawWrongAnswer() ? Bench.WRONG : readers.allHeld() ? 0 : Bench.MISSED;

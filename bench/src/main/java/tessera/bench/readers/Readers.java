@@ -32,14 +32,14 @@ public final class Readers implements AutoCloseable {
   private boolean allHeld = true;
 
   /** Each reader has a client of its own, which picks one of all the cluster's servers. */
-  public Readers(List<URI> seeds, String token, String glob, int parts) {
+  public Readers(List<URI> seeds, String token, String glob, List<Feed> feeds) {
     this.glob = glob;
-    for (int i = 0; i < Math.max(parts, ASKERS); i++) {
+    for (int i = 0; i < Math.max(feeds.size(), ASKERS); i++) {
       clients.add(TesseraClient.builder(seeds, () -> token).build());
       sessions.add(clients.get(i).openSession());
       Retry.of(sessions.get(i)::placement).join();
-      if (i < parts) {
-        consumers.add(new FeedConsumer(sessions.get(i), Feed.of(glob).part(i, parts).fromNow()));
+      if (i < feeds.size()) {
+        consumers.add(new FeedConsumer(sessions.get(i), feeds.get(i)));
       }
     }
   }
