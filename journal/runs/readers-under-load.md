@@ -60,3 +60,26 @@ A command's second is the largest gap, and stays. In a checkout, 0.2 s pass befo
 
 The changes gave `FeedSwarmTest` other schedules, and its seed 91 failed. After an accepted loss, a move that is dated before the loss asks its other boards whether they have it. Meanwhile its client had sent it again with the present time, and that attempt was committed.
 The first was then told that the move was partly lost, although it was whole. The decider now looks at its own decisions once more, behind a barrier. `LostOutcomesTest` has the scenario.
+
+## States, but no edits
+
+On a starved host, a step of `bench read` once gave states and 0 edits a second. That was the feed's start, and no wrong answer. Boards take turns, so a consumer gets every board's state before it comes back for the first board's edits.
+We repeated it with 4,000 boards on three saturated servers. The first 5 s gave 48 states and no edit, the next 25 s gave 3,000 states and 40 edits a second, and the edits flowed once the remaining states had come. The consumers' check of each `seq` found nothing missed or repeated.
+
+## Why 16 consumers fell behind on 800 servers
+
+They got [84,000 edits a second](eight-hundred-servers-under-faults.md#readers-beside-the-load). A consumer has one request under way, and a page holds about 10,000 edits, so that is a page every 2 s. We expected the cost of reading packs, but in a profile of the three servers the whole feed was 5% of the lanes' samples and under half of the archive's. The time goes in waiting.
+
+| Wait | Change | Gain by itself, in `FeedTest` |
+| --- | --- | --- |
+| A survey's result was used for 0.5 s from its beginning. Where a survey takes that long, every page waited for the rest of one and the whole of the next. | The last result serves for as long as continuous surveys could leave it the latest, at most 1.5 s, and its use starts the next survey. An empty page still needs a fresh one. | With a survey of 300 ms, a page comes within 200 ms. It did not before. |
+| With over 80 boards in a page, each read took 128 edits, and a board's reads follow one another. A board with 2,000 edits a second needed 31 round trips for each page. | Reads take up to 1,024, as long as all boards' first turns fit in the page. | At a round trip of 50 ms, one page has all 3,000 edits of a busy board. Before, its second ran out after 2,560. |
+
+These causes come from reading the code, and the gains are simulated. The feed of the peak is also about 500 Mbit/s, which that run's one machine may not have had, so `bench read` now has `--parts`.
+
+Two limits stay. A lane reads four pages of history in a turn, so on a saturated server the feed's lag grows with the number of boards; that keeps the edits first. And a consumer with more than 4,096 boards outgrows the cache of locations on a server that is no keeper, which then asks a keeper for every read.
+
+## Why a past state took 173 ms there
+
+We measured the processor time of each read on two one-core servers, for a board with 150 calls and 20,000 edits. A server's first read took 110 to 130 ms, of which a third was the replay, a third the lane and the rest mostly the compiler. The next few took 25 to 60 ms, and from the thirtieth on about 20 ms with the idle server's own work.
+In that run a few hundred reads went to 800 servers, so most were probably a server's first, on a core that was three quarters busy. A rehearsal at the start would hide that, but would take the time from every restart, so we left it.

@@ -105,7 +105,7 @@ final class FeedPass {
   /** The first board whose answer came too late for this page. */
   private @Nullable Turn passedOver;
 
-  private int editsPerTurn;
+  private int editsPerTurn = MAX_EDITS_PER_TURN;
   private int window = FIRST_WINDOW;
   private int ranks;
   private int open;
@@ -151,9 +151,21 @@ final class FeedPass {
     }
     turns.stream().filter(it -> it.board.compareTo(cursor.nextBoard()) >= 0).forEach(queue::add);
     turns.stream().filter(it -> it.board.compareTo(cursor.nextBoard()) < 0).forEach(queue::add);
-    int share = PAGE_BYTES / USUAL_EDIT_BYTES / Math.max(1, turns.size());
-    editsPerTurn = Math.max(MIN_EDITS_PER_TURN, Math.min(MAX_EDITS_PER_TURN, share));
+    while (editsPerTurn > MIN_EDITS_PER_TURN && !hasRoomForEveryTurn()) {
+      editsPerTurn /= 2;
+    }
     advance();
+  }
+
+  /** A board's turns follow one another, so the busy ones get what the quiet ones leave over. */
+  private boolean hasRoomForEveryTurn() {
+    long edits = turns.stream().mapToLong(it -> Math.min(editsAheadOn(it), editsPerTurn)).sum();
+    return edits * USUAL_EDIT_BYTES <= PAGE_BYTES;
+  }
+
+  private long editsAheadOn(Turn turn) {
+    Place place = places.get(turn.board);
+    return turn.head == null ? 0 : Math.max(0, turn.head.seq() - (place == null ? 0 : place.seq()));
   }
 
   /** A board that the token may no longer read keeps its place, and is not mentioned. */
@@ -243,9 +255,9 @@ final class FeedPass {
   private CatalogRequest.ReadEdits editsOf(Turn turn) {
     Place place = requireNonNull(places.get(turn.board));
     BoardHead head = turn.head;
-    long ahead = head == null ? 0 : head.seq() - place.seq();
-    boolean needsEnd = head == null || ahead <= 0 || head.isDeleted() || place.isDeleted();
-    int limit = (int) (needsEnd ? editsPerTurn : Math.min(ahead, editsPerTurn));
+    long ahead = editsAheadOn(turn);
+    boolean needsEnd = head == null || ahead == 0 || head.isDeleted() || place.isDeleted();
+    int limit = (int) Math.min(Math.max(ahead, needsEnd ? MIN_EDITS_PER_TURN : 0), editsPerTurn);
     var after = new EraMark(place.era(), place.seq());
     return new CatalogRequest.ReadEdits(
         turn.board, after, limit, limit * MAX_OPS_BYTES_PER_EDIT, needsEnd);

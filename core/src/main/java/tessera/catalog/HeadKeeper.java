@@ -112,6 +112,7 @@ final class HeadKeeper {
   /** The groups whose labels the table needs, or null if no listing has asked. */
   private @Nullable List<Integer> unlabelled;
 
+  private long lastSurveyNanos;
   private boolean isSurveying;
   private int searches;
 
@@ -184,9 +185,13 @@ final class HeadKeeper {
     }
     long ageNanos = clock.nanos() - last.begunNanos();
     if (request instanceof CatalogRequest.ListHeads wanted) {
-      return wanted.isFresh() || ageNanos > gapNanos()
-          ? null
-          : last.heads(wanted.selection(), false);
+      // Surveys that follow one another leave no older table than this. A consumer that is behind
+      // would otherwise wait for a survey before each page, which can take longer than the page.
+      if (wanted.isFresh() || ageNanos > gapNanos() + 2 * lastSurveyNanos) {
+        return null;
+      }
+      surveyWhenDue();
+      return last.heads(wanted.selection(), false);
     } else if (request instanceof CatalogRequest.SumHeads wanted) {
       return ageNanos < GAPS_PER_LISTING * gapNanos()
           ? last.sums(wanted, mirror.directory())
@@ -299,6 +304,7 @@ final class HeadKeeper {
       }
       var made = new HeadTable(begunNanos, rows, hasAllNames);
       table = made;
+      lastSurveyNanos = Math.min(clock.nanos() - begunNanos, MILLISECONDS.toNanos(SURVEY_MILLIS));
       unlabelled = null;
       forgetTimer.setAfter(FORGET_NANOS);
       // With no survey before it, this one cannot tell a passing token from a failure.

@@ -1,6 +1,7 @@
 package tessera.control;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -201,6 +202,57 @@ class FeedTest extends FleetScenario {
     assertThat(page.behind()).isEqualTo(93 - page.events().size());
     consumer.store(page);
     assertThat(drain()).hasSize((int) page.behind());
+  }
+
+  @Test
+  void aBusyBoardAmongManyQuietOnesNeedsFewRoundTrips() {
+    begin(1, 7, 1);
+    var busy = fleet.createBoard("busy", D, E, F);
+    List<SimulatedBoard> quiet = makeBoards(100);
+    drain();
+    quiet.forEach(board -> confirm(board, A));
+    for (int edits = 0; edits < 3_000; edits += 100) {
+      List<Submission> batch =
+          IntStream.range(0, 100).mapToObj(i -> fleet.planner("p" + i).submit(busy)).toList();
+      fleet.runUntil(() -> batch.stream().allMatch(Submission::isConfirmed));
+    }
+    fleet.runFor(Duration.ofSeconds(2));
+    List.of(D, E, F).forEach(member -> fleet.network().delay(member, G, MILLISECONDS.toNanos(50)));
+
+    var page = (CatalogAnswer.Page) ask(consumer.nextRequest(0), G);
+
+    assertThat(page.behind()).isZero();
+    assertThat(page.events()).hasSize(3_100);
+  }
+
+  @Test
+  void aConsumerThatIsBehindDoesNotWaitForSlowSurveys() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", A, B, C);
+    drain();
+    String[] large =
+        IntStream.range(0, 30).mapToObj(unused -> Ops.annotate("c", 4_000)).toArray(String[]::new);
+    fleet.runUntil(fleet.planner("ines").submit(north, Ops.book("c", "B1", 0, 1))::isConfirmed);
+    for (int i = 0; i < 50; i++) {
+      fleet.runUntil(fleet.planner("ines").submit(north, large)::isConfirmed);
+    }
+    List.of(A, B, C, D, E, G)
+        .forEach(other -> fleet.network().delay(F, other, MILLISECONDS.toNanos(300)));
+    fleet.runFor(Duration.ofSeconds(5));
+    Submission surveyed = beginAsking(consumer.nextRequest(0), A);
+    fleet.runFor(Duration.ofMillis(250));
+    assertThat(surveyed.isAnswered()).as("the survey is slow").isFalse();
+    fleet.runUntil(surveyed::isAnswered);
+    var first = (CatalogAnswer.Page) surveyed.lastAnswer();
+    consumer.store(first);
+
+    Submission second = beginAsking(consumer.nextRequest(0), A);
+    fleet.runFor(Duration.ofMillis(200));
+
+    assertThat(second.isAnswered()).isTrue();
+    assertThat(((CatalogAnswer.Page) second.lastAnswer()).events())
+        .hasSize(51 - first.events().size())
+        .isNotEmpty();
   }
 
   @Test
