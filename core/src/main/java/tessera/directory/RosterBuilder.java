@@ -28,6 +28,7 @@ final class RosterBuilder {
 
   private final int maxNeighbours;
   private @Nullable Integer boardBytes;
+  private Predicate<Load> isAvoided = load -> false;
 
   RosterBuilder(List<Load> holders, List<Load> kept, int maxNeighbours) {
     this.chosen = new ArrayList<>(kept);
@@ -38,6 +39,12 @@ final class RosterBuilder {
   /** Given the board's size, the servers' heaps count before the number of their replicas. */
   RosterBuilder bySize(@Nullable Integer bytes) {
     boardBytes = bytes;
+    return this;
+  }
+
+  /** These servers come after all others that serve the board's zones and neighbours as well. */
+  RosterBuilder avoiding(Predicate<Load> test) {
+    isAvoided = test;
     return this;
   }
 
@@ -62,6 +69,7 @@ final class RosterBuilder {
             .thenComparingInt(this::inZoneOf)
             .thenComparing(load -> !hasRoomFor(load))
             .thenComparing(load -> !participants.contains(load))
+            .thenComparing(isAvoided::test)
             .thenComparingDouble(
                 load -> bytesWithBoardOn(load.host) / (knowsHeaps ? load.host.heapBytes : 1))
             .thenComparingInt(load -> load.replicas)

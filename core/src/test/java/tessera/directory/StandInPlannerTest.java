@@ -38,6 +38,24 @@ class StandInPlannerTest {
   }
 
   @Test
+  void aServerThatNeverTakesItsStandInsHoldsUpNoOthers() {
+    List<ServerId> zone = beginWithZoneOf(24, 4_000);
+    ServerId stuck = fleet.servers.stream().filter(it -> !zone.contains(it)).findFirst().get();
+    var scope = new RebalanceScope(List.of(), false, new Absences(zone, List.of()));
+
+    zone.forEach(fleet::kill);
+    for (int round = 0; round < 30; round++) {
+      fleet.review(scope);
+      moving().stream().filter(it -> !it.newcomers().contains(stuck)).forEach(fleet::install);
+    }
+
+    assertThat(fleet.directory.boards())
+        .filteredOn(board -> upIn(board) <= board.roster().majority())
+        .hasSize(RebalancePlanner.MAX_ARRIVING)
+        .allMatch(board -> board.newcomers().contains(stuck));
+  }
+
+  @Test
   void aMemberThatReturnsInTheMiddleStaysAndItsStandInLeaves() {
     List<ServerId> zone = beginWithZoneOf(9, 30);
     Map<String, Set<ServerId>> homes = rosters();
