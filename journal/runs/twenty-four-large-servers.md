@@ -32,3 +32,19 @@ Moves spread the harm: after 20 s one board in seven was in doubt, and the numbe
 ## The second run
 
 **The question, written before the run.** Do the cures for limping servers, which were tried only on servers of one core, also end the waits of 23 and 41 s on servers with five lanes and TLS? The load is 60,000 edits a second on 8,000 boards, which is about what the tunnels can carry without deciding the waits.
+
+**The hosts again decided the waits, but the run showed why stand-ins come late.** This is one run of `f727f805` with eight load machines. The hypervisor withheld 14% of the median machine's time, and 55% of the worst server's. Two round trips and a sync took 3 to 18 ms.
+No answer was wrong, every edit was applied, and the recorder found no broken promise.
+
+| phase | limit | longest wait | p50; p99 of quiet boards, ms |
+| --- | ---: | ---: | ---: |
+| calm | a p99 of 25 ms | 5.5 s | 30; **547** |
+| one server loses power, silently | 1 s | **4.6 s** | 35; 351 |
+| it returns | | 3.0 s | 33; 486 |
+| the worst server's link is cut to 5 Mbit/s for 15 s | 3 s | **7.8 s** | 30; 616 |
+| a zone is cut off, and gets stand-ins | 5 s | **8.8 s** | 63; 3,225 |
+| another server loses power, 60 s after the cut | no operator | **until the zone returned, 30 s later** | 37; 29,598 |
+| all servers lose power | 60 s | 39 s | 32; 16,388 |
+
+**After a minute, only a third of the boards had their stand-ins.** The 16 servers took about 24 a second in all. The directory gives a stand-in to the emptiest server of a zone, and waits while that one has 32 replicas arriving. A slow server's stand-ins are sent elsewhere only after 5 s, so it stays the emptiest, and every board waited for its turn there.
+A server that has no turn free now comes after the others of its zone. In `StandInPlannerTest`, with one of 24 servers stuck, 32 of 4,000 boards are then left without a spare member, against 1,894 before.
