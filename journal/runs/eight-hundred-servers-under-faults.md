@@ -67,3 +67,8 @@ One machine of eight cores ran 16 consumers, and then the other reads.
 | a past state, p50; p99 | 100 ms | **173; 638 ms** |
 | a page of the list | 200 ms | 30; **449 ms** |
 | a search | 1.5 s | 0.9; **2.1 s** |
+
+## The second run
+
+**The question, written before the run.** Do the stand-ins of a lost zone come within 90 s, now that they [no longer queue for a slow server](twenty-four-large-servers.md#the-second-run), and do boards that need a limping server still wait for a minute? Does `status` answer meanwhile, and do consumers on four machines keep up with the feed?
+99 servers had neither the queue nor those waits, so only the full size can tell.
