@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +46,9 @@ public final class Archive {
 
   /** Copies may use this much of the time in which none was made. */
   private static final long COPY_BURST_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final int AGES_AT_ONCE = 16;
+  private static final long AGES_PAUSE_NANOS = MILLISECONDS.toNanos(10);
 
   private final ArchiveSettings settings;
   private final Clock clock;
@@ -371,7 +375,20 @@ public final class Archive {
 
   private void noteAges() {
     if (runningTime.store()) {
-      streams.forEach(ArchiveStream::noteAge);
+      noteAgesOf(List.copyOf(streams).iterator());
+    }
+  }
+
+  /** Streams that began together must all be saved together, which would stop the lane for long. */
+  private void noteAgesOf(Iterator<ArchiveStream> left) {
+    for (int i = 0; i < AGES_AT_ONCE && left.hasNext(); i++) {
+      ArchiveStream stream = left.next();
+      if (streams.contains(stream) && mayUseLog()) {
+        stream.noteAge();
+      }
+    }
+    if (left.hasNext()) {
+      clock.timer(() -> noteAgesOf(left)).setAfter(AGES_PAUSE_NANOS);
     }
   }
 

@@ -187,6 +187,21 @@ final class ArchiveTest {
   }
 
   @Test
+  void theEntriesOfManyStreamsThatBeganTogetherAllExpire() {
+    var model = new ArchiveFixture(1, 50);
+    for (Owner owner : model.owners) {
+      owner.append(20, 100);
+      owner.checkpoint();
+      owner.retention = new Retention(1_000, 1_900, true);
+    }
+
+    model.rig.runFor(HOURS.toNanos(1));
+    model.awaitUpkeep();
+
+    assertThat(model.owners).allMatch(owner -> owner.stream.expiredThrough() > 0);
+  }
+
+  @Test
   void anErasedStreamFreesItsRoom() {
     busy.append(1_000, 100);
     busy.erase();
