@@ -35,19 +35,30 @@ public final class BatchingPolicy {
    *
    * @param minIntervalNanos an edit is paced about six times, and waits half of this each time
    */
-  private record Profile(double minIntervalNanos, Ramp thread, Ramp processors) {}
+  private record Profile(
+      double minIntervalNanos,
+      Ramp thread,
+      Ramp processors,
+      double fullIntervalNanos,
+      double fullGapNanos) {}
 
   /** A single core must begin to batch early, since it has nothing left to catch up with. */
   private static final Profile ONE_CORE =
-      new Profile(400_000, new Ramp(0.4, 0.65), new Ramp(0.35, 0.85));
+      new Profile(400_000, new Ramp(0.4, 0.65), new Ramp(0.35, 0.85), 3_000_000, 5_000_000);
 
   /** Small batches make a thread look busier than it is, so larger machines spend their slack. */
   private static final Profile SEVERAL_CORES =
-      new Profile(250_000, new Ramp(0.7, 0.95), new Ramp(0.85, 1));
+      new Profile(250_000, new Ramp(0.7, 0.95), new Ramp(0.85, 1), 3_000_000, 5_000_000);
+
+  /**
+   * Here the processors are only those beside the lanes. When they are full, as during a merge of
+   * the history, their threads still have the time that the lanes leave. See
+   * journal/experiments/gaps-beside-a-merge.md.
+   */
+  private static final Profile OWN_CORE =
+      new Profile(250_000, SEVERAL_CORES.thread, SEVERAL_CORES.processors, 1_200_000, 0);
 
   private static final double STRAINED_INTERVAL_NANOS = 1_000_000;
-  private static final double FULL_INTERVAL_NANOS = 3_000_000;
-  private static final double FULL_GAP_NANOS = 5_000_000;
 
   /**
    * A paced thread wakes even if nothing has arrived, so pacing pays only if an interval collects
@@ -85,8 +96,17 @@ public final class BatchingPolicy {
    * @param processorNanos the time for which the server's processors have been busy, on average
    */
   public BatchingPolicy(int processors, LongSupplier processorNanos) {
-    this.profile = processors == 1 ? ONE_CORE : SEVERAL_CORES;
+    this(processors == 1 ? ONE_CORE : SEVERAL_CORES, processorNanos);
+  }
+
+  private BatchingPolicy(Profile profile, LongSupplier processorNanos) {
+    this.profile = profile;
     this.processorNanos = processorNanos;
+  }
+
+  /** Creates the policy of a lane that has a core of its own, given the other cores' busy time. */
+  public static BatchingPolicy onOwnCore(LongSupplier processorNanos) {
+    return new BatchingPolicy(OWN_CORE, processorNanos);
   }
 
   /**
@@ -135,7 +155,7 @@ public final class BatchingPolicy {
     double wantedNanos =
         Math.max(
             between(profile.minIntervalNanos, STRAINED_INTERVAL_NANOS, strain),
-            fullness * FULL_INTERVAL_NANOS);
+            fullness * profile.fullIntervalNanos);
     double intervals = elapsedNanos / wantedNanos;
     double easyBatch = EASY_INPUTS_PER_SECOND * profile.minIntervalNanos / 1e9;
     double batch = between(easyBatch, FULL_BATCH, fullness) / (intervalNanos > 0 ? 2 : 1);
@@ -143,7 +163,7 @@ public final class BatchingPolicy {
     boolean areClientsBusy = clientWakeUps >= intervals / (gatewayIntervalNanos > 0 ? 2 : 1);
     gatewayIntervalNanos = areClientsBusy ? intervalNanos : 0;
     delaysEvents = gatewayIntervalNanos > profile.minIntervalNanos;
-    linkGapNanos = (long) (fullness * FULL_GAP_NANOS);
+    linkGapNanos = (long) (fullness * profile.fullGapNanos);
     hasSpareProcessors = processorUtilisation < (hasSpareProcessors ? SPARE.to : SPARE.from);
   }
 

@@ -84,6 +84,17 @@ final class BatchingPolicyTest {
   }
 
   @Test
+  void aLaneOnItsOwnCoreLeavesNoGapsWhenTheOtherCoresAreFull() {
+    policy = BatchingPolicy.onOwnCore(() -> processorNanos);
+
+    run(30, 9, 0.8, 1);
+
+    assertThat(policy.hasSpareProcessors()).isFalse();
+    assertThat(policy.intervalNanos()).isBetween(MILLI, 2 * MILLI);
+    assertThat(policy.linkGapNanos()).isZero();
+  }
+
+  @Test
   void theTimeThatPacingSavesDoesNotCountAsSpare() {
     run(30, 9, 0.5, 0.65);
     assertThat(policy.hasSpareProcessors()).isTrue();
