@@ -45,6 +45,8 @@ add_generator_options() {
   # Its own stalls would count as waits: those of a collector, and of touching fresh memory.
   options+=(-XX:+UseZGC -XX:-ZUncommit -XX:+AlwaysPreTouch -XX:InitialRAMPercentage=30
     -XX:MaxRAMPercentage=30 -XX:ErgoHeapSizeLimit=4g -XX:+PerfDisableSharedMem)
+  # Beside local servers these threads get one core. The JVM would start as many as suit the machine.
+  if ((cores > 8)); then options+=(-XX:ConcGCThreads=2 -XX:CICompilerCount=4); fi
 }
 
 # Prints the option for a first heap of $1 thousandths of the memory, but of no more than 2 GiB. A

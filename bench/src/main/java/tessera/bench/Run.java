@@ -61,6 +61,9 @@ final class Run {
    */
   private static final double HOPELESS_SECONDS = 0.5;
 
+  /** Until then the generator's compiler may use all its cores, since one would be too few. */
+  private static final int SETTLING_SECONDS = 3;
+
   private static final int MODEST_SUBJECTS = 4;
   private static final long DRAIN_POLL_MILLIS = 100;
 
@@ -150,9 +153,6 @@ final class Run {
       scraper.start();
       if (options.counterLog == null) {
         new Gauges(admin, servers, new Series()).finish().join(); // The first scrape loads classes.
-      }
-      if (cluster != null) {
-        cluster.pinGeneratorThreads(Load.THREAD_NAME);
       }
       Instant started = awaitStart(log);
       readers.start(seeds, token, name, started);
@@ -301,6 +301,9 @@ final class Run {
       Load load, List<Fault> faults, Surge surge, Instant started, CounterLog log)
       throws IOException, InterruptedException {
     int warmup = workload.count("warmup");
+    if (cluster != null && warmup <= SETTLING_SECONDS) {
+      cluster.pinGeneratorThreads(Load.THREAD_NAME);
+    }
     var series = new Series();
     long lateNanos =
         options.startAt == null ? 0 : Duration.between(started, Instant.now()).toNanos();
@@ -309,6 +312,9 @@ final class Run {
     load.start(zeroNanos - SECONDS.toNanos(warmup));
     CompletableFuture<@Nullable Aftermath> harm = inflict(faults, load, series, zeroNanos);
     for (int second = 1 - warmup; second <= 0; second++) {
+      if (cluster != null && second == -SETTLING_SECONDS) {
+        cluster.pinGeneratorThreads(Load.THREAD_NAME);
+      }
       awaitSecond(zeroNanos, second, "warm-up", load, log);
       surge.onSecond(load.progress().applied());
     }
