@@ -6,6 +6,7 @@ import static tessera.sim.check.Violation.require;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import tessera.api.Answer;
@@ -38,6 +39,7 @@ final class AdoptionCheck {
   private final Report.Adoption dryRun;
   private final List<String> working;
   private final List<Listing> before;
+  private final List<Report.KeptCopy> recorded;
   private final Map<ServerId, Long> beganMillis = new HashMap<>();
   private final List<SimulatedBoard> undeleted;
 
@@ -54,6 +56,7 @@ final class AdoptionCheck {
             .toList();
     this.working = listed.stream().filter(it -> read(it) instanceof Answer.Found).toList();
     this.before = listings().toList();
+    this.recorded = List.copyOf(fleet.server(via).directory().keptCopies());
     dryRun.servers().forEach(it -> beganMillis.put(it, fleet.server(it).wallMillis()));
   }
 
@@ -69,9 +72,18 @@ final class AdoptionCheck {
           dryRun);
     }
     listings()
-        .filter(it -> it.isSetAsideThere() && !wasSetAsideBefore(it))
+        .filter(it -> it.isSetAsideThere() && !wasSetAsideBefore(it) && !wasRecorded(it.copy))
         .map(Listing::copy)
         .forEach(copy -> require(names(copy.original()), PROMISE, "%s is not in %s", copy, dryRun));
+  }
+
+  /** An adoptee on an old disk gets back from their other holders the copies that it once made. */
+  private boolean wasRecorded(Report.KeptCopy copy) {
+    return recorded.stream()
+        .anyMatch(
+            it ->
+                it.board().equals(copy.board())
+                    && Objects.equals(it.setAsideAt(), copy.setAsideAt()));
   }
 
   /** A status lists each copy under one holder, and does not say when the others set it aside. */
