@@ -523,7 +523,7 @@
 - [Both clients dropped `view` events after a restore](views-dropped-after-a-restore.md)
 - [A side gave way while its vote was on the way, and the move was half applied](vote-outlives-its-side.md)
 - [After an accepted loss, half of a new, rejected edit was applied](vote-reused-after-a-loss.md)
-- [A `vouch` during a view change can do nothing](vouch-during-a-view-change.md)
+- [A `vouch` during a view change did nothing](vouch-during-a-view-change.md)
 - [A true `vouch` let a replaced server fork its board](vouch-excuses-a-later-admission.md)
 - [Without `/dev/shm`, a copy of a disk could be vouched for anywhere](vouch-without-shared-memory.md)
 - [A board whose majority waited for memory could not be deleted](waiting-board-cannot-be-deleted.md)

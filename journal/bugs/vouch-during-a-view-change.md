@@ -1,4 +1,4 @@
-# A `vouch` during a view change can do nothing
+# A `vouch` during a view change did nothing
 
 ## How it showed
 
@@ -15,8 +15,24 @@ The supplanted log only makes both other servers necessary.
 
 Seed 290231584 failed the same check earlier, and has not been traced.
 
-## What is left
+## Options
 
-It is not fixed. Nothing is lost, and a second `vouch` ends the wait in `VouchTest.itDoesSoEvenIfItsPeersAreChangingViews`.
+| Option | Result |
+| --- | --- |
+| Use the last promise that each peer showed outside a view change. | Not built. It changes what a quorum counts, and so needs a search of `inherited-proof.pml`. |
+| Answer at once, and let the replica take its number later. | Rejected by reading. The operator may start the server elsewhere after the answer, and [a later admission would be excused](vouch-excuses-a-later-admission.md). |
+| Survey again within the command. | Rejected, since a survey beside a dead server takes up to two seconds. |
+| **Repeat the `vouch` on the server, before it answers.** | Chosen. Each repetition is what a delayed order would have been. |
 
-The command could wait for the view change to end. Or the replica could use the last promise that each peer's process showed outside a view change, which was 37 here and would have been enough. That changes what a quorum counts, so it needs a search of `inherited-proof.pml` first.
+## Fix
+
+`LocalStatusReporter.rescue` repeats the order every 50 ms while the board waits, for up to half a second. A replica keeps the highest number.
+That also ends a second wait. If only the vouched server had heard the proposal to admit it, the first `vouch` was too low, but started the view change that raised the peers' promises.
+
+## Tests
+
+`VouchTest.itDoesSoEvenIfItsPeersAreChangingViews` and `itDoesSoEvenIfOnlyThatProcessHeardTheProposal`. Both fail without the repetition. The first now gives the order to the server, where it had called the replica.
+
+## Cost
+
+The command takes 50 ms longer, or half a second if its board goes on waiting. A view change that lasts longer than that still needs a second command.

@@ -311,6 +311,11 @@ public final class Lane {
     return clients.admission.overloadedSubjects();
   }
 
+  /** Carries out this server's part of a {@code vouch}, on all its lanes. */
+  public void obey(Command.Rescue rescue, Consumer<Answer> answer) {
+    Vouching.obey(rescue, siblings.map(lane -> lane.surveys.statusReporter), answer);
+  }
+
   public Metrics metrics() {
     return stack.metrics();
   }
@@ -391,7 +396,7 @@ public final class Lane {
       } else if (request instanceof Command.RecallEdits wish) {
         requests.historyCopier.onRecall(wish, answer);
       } else if (request instanceof Command.Rescue rescue) {
-        Vouching.obey(rescue, siblings.map(lane -> lane.surveys.statusReporter), answer);
+        obey(rescue, answer);
       } else if (request instanceof Command command) {
         hostLink.serve(command, answer);
       } else if (request instanceof Request.Referral referral) {

@@ -45,6 +45,7 @@ final class Surveys {
             stack.log()::afterSync,
             latencies,
             liveness,
+            stack.clock(),
             metrics);
     this.fleetSurvey =
         new FleetSurvey(

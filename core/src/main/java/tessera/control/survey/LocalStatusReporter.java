@@ -1,5 +1,7 @@
 package tessera.control.survey;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +34,7 @@ import tessera.group.api.GroupId;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 import tessera.liveness.FailureDetector;
+import tessera.runtime.Clock;
 
 /**
  * Reports this lane's state in a survey, and applies an operator's recovery orders to its replicas.
@@ -40,6 +43,8 @@ import tessera.liveness.FailureDetector;
 public final class LocalStatusReporter {
   private static final Logger LOG = LoggerFactory.getLogger(LocalStatusReporter.class);
   private static final Roster NO_ROSTER = new Roster(List.of());
+  private static final long VOUCH_NANOS = MILLISECONDS.toNanos(500);
+  private static final long VOUCH_AGAIN_NANOS = MILLISECONDS.toNanos(50);
 
   private final ServerId self;
   private final LocalAssignments assignments;
@@ -50,6 +55,7 @@ public final class LocalStatusReporter {
   private final Consumer<Runnable> afterSync;
   private final LatencyHistogram latencies;
   private final FailureDetector liveness;
+  private final Clock clock;
   private final Counter viewsInstalled;
 
   public LocalStatusReporter(
@@ -62,6 +68,7 @@ public final class LocalStatusReporter {
       Consumer<Runnable> afterSync,
       LatencyHistogram latencies,
       FailureDetector liveness,
+      Clock clock,
       Metrics metrics) {
     this.self = self;
     this.assignments = assignments;
@@ -72,6 +79,7 @@ public final class LocalStatusReporter {
     this.afterSync = afterSync;
     this.latencies = latencies;
     this.liveness = liveness;
+    this.clock = clock;
     metrics.gauge(
         "edit_wait_p99_microseconds",
         "Of the edits confirmed here in the last 5 to 10 s.",
@@ -173,20 +181,42 @@ public final class LocalStatusReporter {
    * cannot undo what was reported as done.
    */
   public void rescue(Command.Rescue rescue, Consumer<List<Command.Rescue.Order>> done) {
-    var rescued = new ArrayList<Command.Rescue.Order>();
-    for (Command.Rescue.Order order : rescue.orders()) {
+    List<Command.Rescue.Order> rescued = vouchFor(rescue.orders());
+    if (!rescued.isEmpty()) {
+      LOG.info("{} takes an operator's word for {} stalled boards", self, rescued.size());
+    }
+    repeat(
+        rescued, clock.nanos() + VOUCH_NANOS, () -> afterSync.accept(() -> done.accept(rescued)));
+  }
+
+  /**
+   * A vouch excuses only the admissions that peers show to be past, and they show none during a
+   * view change, which the vouch itself may start. So it is repeated while the board waits. That
+   * ends before the answer, after which the operator may start this server elsewhere.
+   */
+  private void repeat(List<Command.Rescue.Order> orders, long endNanos, Runnable then) {
+    if (orders.isEmpty()) {
+      then.run();
+    } else {
+      clock
+          .timer(
+              () -> repeat(clock.nanos() < endNanos ? vouchFor(orders) : List.of(), endNanos, then))
+          .setAfter(VOUCH_AGAIN_NANOS);
+    }
+  }
+
+  private List<Command.Rescue.Order> vouchFor(List<Command.Rescue.Order> orders) {
+    var taken = new ArrayList<Command.Rescue.Order>();
+    for (Command.Rescue.Order order : orders) {
       Board board = boards.get(new GroupId(order.group()));
       if (board != null
           && !isWorking(board)
           && board.group().roster().epoch() <= order.epoch()
           && board.group().vouch()) {
-        rescued.add(order);
+        taken.add(order);
       }
     }
-    if (!rescued.isEmpty()) {
-      LOG.info("{} takes an operator's word for {} stalled boards", self, rescued.size());
-    }
-    afterSync.accept(() -> done.accept(rescued));
+    return taken;
   }
 
   public static boolean isWorking(Board board) {

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.sim.check.Violation;
@@ -69,9 +68,6 @@ class VouchTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a vouch excuses only admissions whose numbers a peer has promised",
-      withExceptions = Violation.class)
   void itDoesSoEvenIfOnlyThatProcessHeardTheProposal() {
     begin(THREE);
     confirmVia(D);
@@ -95,9 +91,6 @@ class VouchTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a vouch takes no number from a peer that is changing views",
-      withExceptions = Violation.class)
   void itDoesSoEvenIfItsPeersAreChangingViews() {
     begin(THREE);
     confirmVia(D);
@@ -107,7 +100,10 @@ class VouchTest extends GroupScenario {
     fleet.runFor(MOMENT);
     fleet.restart(F);
     fleet.runFor(MOMENT);
-    vouchOn(fleet.server(F));
+    var order = new Command.Rescue.Order(board.group().orElseThrow().number(), board.epoch());
+    SimulatedServer server = fleet.server(F);
+    server.inNextTurn(() -> server.node(0).obey(new Command.Rescue(List.of(order)), unused -> {}));
+    fleet.runFor(MOMENT);
     fleet.crash(E);
     fleet.server(D).stallDisk(false);
 

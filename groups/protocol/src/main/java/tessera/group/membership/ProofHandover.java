@@ -177,8 +177,10 @@ public final class ProofHandover {
     if (mayStillBeGiven || hasOldDisk()) {
       return false;
     }
+    if (!hardState.isVouched()) {
+      resources.counters().vouched.increment();
+    }
     hardState.vouch(passedNumber());
-    resources.counters().vouched.increment();
     return true;
   }
 

@@ -167,15 +167,19 @@ public final class HardState {
    * restart, or the admission of another process. It says nothing new of a process that has been
    * flushed, whose only rivals are those that have run beside it.
    *
-   * @param through as in {@link Standing#vouchedThrough}
+   * @param through as in {@link Standing#vouchedThrough}. An earlier one that is higher stands
    */
   public void vouch(long through) {
-    if (intact && !(proven && wasFlushedInThisProcess)) {
+    if (intact && !(proven && wasFlushedInThisProcess) && through > vouchedThrough) {
       proven = true;
       vouchedThrough = through;
       custody.onVouched();
       save();
     }
+  }
+
+  public boolean isVouched() {
+    return vouchedThrough != Standing.NOT_VOUCHED;
   }
 
   /** Makes the replica count as if it had restarted on a disk that may be old. */
