@@ -1,5 +1,6 @@
 package tessera.routing;
 
+import java.util.Arrays;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.runtime.Clock;
@@ -17,6 +18,9 @@ public final class TimeoutQueue {
    * its length.
    */
   private static final long MAX_SLOT_NANOS = 1 << 24;
+
+  private static final int RECENT_BITS = 4;
+  private static final long FIBONACCI_HASH = 0x9e3779b97f4a7c15L;
 
   /**
    * A scheduled action, which is also a node in its slot's list. A request may extend this class,
@@ -59,8 +63,10 @@ public final class TimeoutQueue {
   /** The sentinel node of each slot's list. */
   private final TreeMap<Long, Deadline> slots = new TreeMap<>();
 
-  private long lastSlotNanos;
-  private @Nullable Deadline lastSlot;
+  // The slots that were used last. Edits and the steps of moves take turns, with different
+  // timeouts.
+  private final long[] recentNanos = new long[1 << RECENT_BITS];
+  private final @Nullable Deadline[] recentSlots = new Deadline[1 << RECENT_BITS];
 
   public TimeoutQueue(Clock clock) {
     this.clock = clock;
@@ -94,18 +100,21 @@ public final class TimeoutQueue {
   }
 
   private Deadline slotAt(long slotNanos) {
-    if (lastSlot == null || lastSlotNanos != slotNanos) {
-      lastSlot = slots.computeIfAbsent(slotNanos, unused -> new Action(() -> {}));
-      lastSlotNanos = slotNanos;
+    int index = (int) ((slotNanos * FIBONACCI_HASH) >>> (Long.SIZE - RECENT_BITS));
+    Deadline slot = recentSlots[index];
+    if (slot == null || recentNanos[index] != slotNanos) {
+      slot = slots.computeIfAbsent(slotNanos, unused -> new Action(() -> {}));
+      recentSlots[index] = slot;
+      recentNanos[index] = slotNanos;
       timer.setWithin(slotNanos - clock.nanos());
     }
-    return lastSlot;
+    return slot;
   }
 
   private void expire() {
     while (!slots.isEmpty() && slots.firstKey() <= clock.nanos()) {
       Deadline head = slots.pollFirstEntry().getValue();
-      lastSlot = null;
+      Arrays.fill(recentSlots, null);
       while (head.next != head) {
         Deadline due = head.next;
         due.cancel();

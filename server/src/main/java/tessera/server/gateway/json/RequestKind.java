@@ -65,7 +65,8 @@ public enum RequestKind {
     for (RequestKind kind : values()) {
       // The reader of a ClientRequest must not take the fields of a route's own body for its own.
       for (String field : kind.hasOwnBody() ? List.of(TIMEOUT) : kind.fields) {
-        BITS.putIfAbsent(field, 1L << BITS.size());
+        // The CommonWords are then found without comparing their letters.
+        BITS.putIfAbsent(field.intern(), 1L << BITS.size());
         ALLOWED[kind.ordinal()] |= bitOf(field);
       }
     }
