@@ -45,6 +45,8 @@ public final class AnswerCodec {
     PACKED_EDITS
   }
 
+  private static final Kind[] KINDS = Kind.values();
+
   private AnswerCodec() {}
 
   public static void write(Answer answer, Encoder out) {
@@ -147,11 +149,11 @@ public final class AnswerCodec {
   }
 
   public static Answer read(Decoder in) {
-    return read(in.choice(Kind.values()), in);
+    return read(in.choice(KINDS), in);
   }
 
   private static Answer readBatched(Decoder in) {
-    Kind kind = in.choice(Kind.values());
+    Kind kind = in.choice(KINDS);
     if (kind == Kind.BATCH) {
       throw new MalformedException("batches are not nested");
     }

@@ -1,5 +1,7 @@
 package tessera.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
@@ -40,10 +42,14 @@ public final class Author {
   }
 
   public static String subjectOf(byte[] author) {
-    return new Decoder(author).string();
+    return author[0] >= 0 ? new String(author, 1, author[0], UTF_8) : new Decoder(author).string();
   }
 
   public static String clientOf(byte[] author) {
+    // A length under 128 is one byte.
+    if (author[0] >= 0 && author[author[0] + 1] >= 0) {
+      return new String(author, author[0] + 2, author[author[0] + 1], UTF_8);
+    }
     var in = new Decoder(author);
     in.skipBytes();
     return in.string();

@@ -26,6 +26,8 @@ public final class EventCodec {
     DELETED
   }
 
+  private static final Kind[] KINDS = Kind.values();
+
   private EventCodec() {}
 
   public static void write(Event event, Encoder out) {
@@ -55,7 +57,7 @@ public final class EventCodec {
   }
 
   public static Event read(Decoder in) {
-    return switch (in.choice(Kind.values())) {
+    return switch (in.choice(KINDS)) {
       case SNAPSHOT -> readSnapshot(in);
       case SNAPSHOT_IN_ERA -> readSnapshotInEra(in);
       case UNTIMED_EDIT -> readUntimedEdit(in);

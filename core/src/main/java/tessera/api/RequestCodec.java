@@ -42,6 +42,8 @@ public final class RequestCodec {
     PACKED_HISTORY_COPY
   }
 
+  private static final Kind[] KINDS = Kind.values();
+
   private RequestCodec() {}
 
   public static void write(Request request, Encoder out) {
@@ -123,7 +125,7 @@ public final class RequestCodec {
   }
 
   public static Request read(Decoder in) {
-    return read(in.choice(Kind.values()), in);
+    return read(in.choice(KINDS), in);
   }
 
   private static Request read(Kind kind, Decoder in) {
@@ -181,7 +183,7 @@ public final class RequestCodec {
 
   /** A kind that adds to an edit wraps only kinds that were listed before it, so none recurs. */
   private static Request.Edit readWrapped(Kind wrapper, Decoder in) {
-    Kind kind = in.choice(Kind.values());
+    Kind kind = in.choice(KINDS);
     if (kind.compareTo(wrapper) >= 0
         || kind == Kind.BATCH
         || kind == Kind.REFERRAL
@@ -230,7 +232,7 @@ public final class RequestCodec {
   }
 
   private static Request readBatched(Decoder in) {
-    Kind kind = in.choice(Kind.values());
+    Kind kind = in.choice(KINDS);
     if (kind != Kind.EDIT && kind != Kind.BARRIER) {
       throw new MalformedException("a batch holds only edits and barriers");
     }
@@ -239,7 +241,7 @@ public final class RequestCodec {
 
   private static Request readReferral(Decoder in) {
     long timeoutMillis = in.number();
-    Kind kind = in.choice(Kind.values());
+    Kind kind = in.choice(KINDS);
     if (kind != Kind.CREATE_BOARD
         && kind != Kind.CREATE_RETAINING
         && kind != Kind.COMMAND

@@ -2,6 +2,7 @@ package tessera.board;
 
 import java.util.function.Consumer;
 import tessera.base.ActiveFormat;
+import tessera.base.Encoder;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
 import tessera.board.history.HistoryStore;
@@ -26,4 +27,5 @@ record BoardResources(
     HistoryStore histories,
     SlowReads slowReads,
     Consumer<Board> historyListener,
-    SnapshotPacer snapshots) {}
+    SnapshotPacer snapshots,
+    Encoder scratch) {}

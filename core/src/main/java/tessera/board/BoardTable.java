@@ -18,6 +18,7 @@ import tessera.api.ServerHeap;
 import tessera.app.App;
 import tessera.archive.Archive;
 import tessera.base.ActiveFormat;
+import tessera.base.Encoder;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.BoardCounters;
@@ -79,7 +80,8 @@ public final class BoardTable {
             new HistoryStore(archive, log, new HistoryBudget(heap), heap.copyRoom(), clock),
             new SlowReads(clock),
             board -> historyListener.accept(board),
-            new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock));
+            new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock),
+            new Encoder());
     metrics.gauge(
         "parked_histories",
         "Histories of boards that this server has left, which it may yet have to give back.",

@@ -1,5 +1,6 @@
 package tessera.node;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +21,8 @@ import tessera.routing.TimeoutQueue;
 
 /** The entry point for clients' edits and reads that involve several boards. */
 final class MultiBoardRequestHandler {
+  private static final Comparator<Request.Part> BY_NAME = Comparator.comparing(Request.Part::board);
+
   private final Member self;
   private final BoardResolver resolver;
 
@@ -53,8 +56,9 @@ final class MultiBoardRequestHandler {
    * same board first.
    */
   void edit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
-    List<Request.Part> parts =
-        edit.parts().stream().sorted(Comparator.comparing(Request.Part::board)).toList();
+    Request.Part[] byName = edit.parts().toArray(new Request.Part[0]);
+    Arrays.sort(byName, BY_NAME);
+    List<Request.Part> parts = List.of(byName);
     Request.Edit sorted = edit.withParts(parts);
     Consumer<Reply> answer = given -> onAnswered(sorted, given, deadlineNanos, reply);
     String suspect = deletedBoards.suspectAmong(parts);

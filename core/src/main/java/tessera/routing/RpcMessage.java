@@ -66,7 +66,13 @@ sealed interface RpcMessage {
     CLOSED,
     PACE,
     BEHIND,
-    DELAYED
+    DELAYED;
+
+    private static final Kind[] ALL = values();
+
+    static Kind read(Decoder in) {
+      return in.choice(ALL);
+    }
   }
 
   static void write(RpcMessage message, Encoder out) {
@@ -105,7 +111,7 @@ sealed interface RpcMessage {
   }
 
   static RpcMessage read(Decoder in) {
-    return switch (in.choice(Kind.values())) {
+    return switch (Kind.read(in)) {
       case ASK ->
           new Call(
               in.number(),

@@ -244,7 +244,7 @@ final class RpcStreams {
 
   /** Returns what the peer would have sent in place of this message if it had lacked the room. */
   private RpcMessage refuse(ServerId peer, Decoder start) {
-    RpcMessage.Kind kind = start.choice(RpcMessage.Kind.values());
+    RpcMessage.Kind kind = RpcMessage.Kind.read(start);
     long number = start.number();
     if (kind == RpcMessage.Kind.TELL) {
       Answer refusal = RoutingRefusals.overloaded("this server's heap has no room for the answer");
@@ -259,7 +259,7 @@ final class RpcStreams {
   private CopyRoom.Claim claimForArrival(ServerId peer, Decoder start) {
     backlogListener.accept(peer);
     boolean isForCut =
-        start.choice(RpcMessage.Kind.values()) == RpcMessage.Kind.TELL
+        RpcMessage.Kind.read(start) == RpcMessage.Kind.TELL
             && isCallForCut.test(peer, start.number());
     return copyRoom.claim(isForCut ? INCOMING_CUTS : INCOMING);
   }

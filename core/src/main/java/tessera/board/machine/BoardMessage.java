@@ -68,13 +68,8 @@ public sealed interface BoardMessage {
 
   void write(Encoder out, int format);
 
-  /** Returns a size at which the encoder seldom has to grow. */
-  default int expectedBytes() {
-    return 64;
-  }
-
   default byte[] toBytes(int format) {
-    var out = new Encoder(expectedBytes());
+    var out = new Encoder();
     write(out, format);
     return out.toBytes();
   }
@@ -345,11 +340,6 @@ public sealed interface BoardMessage {
           ifSeq);
     }
 
-    @Override
-    public int expectedBytes() {
-      return opsJson.length + 128;
-    }
-
     public Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
       return new Edit(
           id,
@@ -475,11 +465,6 @@ public sealed interface BoardMessage {
     }
 
     @Override
-    public int expectedBytes() {
-      return own.expectedBytes();
-    }
-
-    @Override
     public Decide asFinal() {
       return new Decide(own.asFinal(), votes, objection, beganAtSeq, eras);
     }
@@ -535,11 +520,6 @@ public sealed interface BoardMessage {
    * first, and the answer is that of the message.
    */
   record Carrier(List<Asked> steps, BoardMessage message) implements BoardMessage {
-    @Override
-    public int expectedBytes() {
-      return message.expectedBytes() + 160 * steps.size();
-    }
-
     @Override
     public Timestamps timestamps() {
       return message.timestamps();

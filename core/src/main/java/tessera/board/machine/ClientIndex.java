@@ -50,7 +50,21 @@ final class ClientIndex extends OrderedTable<ClientName, Object> {
   }
 
   @Nullable ClientOutcomes find(EditId id) {
-    return find(ClientName.of(id));
+    ClientOutcomes active = guessEditor(id);
+    return active != null ? active : find(ClientName.of(id));
+  }
+
+  /**
+   * Finds the edit's client without making a name for it, which each edit would do several times on
+   * each replica. Null does not mean that the client is absent: it may be packed, or further on.
+   */
+  @Nullable ClientOutcomes guessEditor(EditId id) {
+    int position = guessPosition(id.authorHash());
+    return position != ABSENT
+            && at(position) instanceof ClientOutcomes client
+            && client.isNamed(ClientName.Kind.EDITS, id.author())
+        ? client
+        : null;
   }
 
   @Nullable ClientOutcomes find(ClientName name) {
@@ -224,7 +238,7 @@ final class ClientIndex extends OrderedTable<ClientName, Object> {
   @Override
   boolean hasKey(Object value, ClientName name) {
     return value instanceof ClientOutcomes client
-        ? client.isNamed(name)
+        ? client.isNamed(name.kind(), name.author())
         : super.hasKey(value, name);
   }
 

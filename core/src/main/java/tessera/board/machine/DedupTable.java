@@ -99,7 +99,8 @@ public final class DedupTable {
   }
 
   @Nullable EditOutcome find(EditId id) {
-    return find(ClientName.of(id), id.n());
+    ClientOutcomes client = clients.find(id);
+    return client == null ? null : client.find(id.n());
   }
 
   @Nullable EditOutcome find(ClientName name, long n) {
@@ -112,17 +113,17 @@ public final class DedupTable {
    * its own client, which is in the CPU cache, notes how far its parts go.
    */
   @Nullable EditOutcome findPart(EditId id) {
-    ClientName name = ClientName.ofParts(id);
-    if (clients.get(name.as(ClientName.Kind.EDITS)) instanceof ClientOutcomes editor) {
+    ClientOutcomes editor = clients.guessEditor(id);
+    if (editor != null) {
       if (editor.highestPart() == ClientOutcomes.UNKNOWN) {
-        ClientOutcomes parts = clients.peek(name);
+        ClientOutcomes parts = clients.peek(ClientName.ofParts(id));
         editor.setHighestPart(parts == null ? Long.MIN_VALUE : parts.highest());
       }
       if (id.n() > editor.highestPart()) {
         return null;
       }
     }
-    return find(name, id.n());
+    return find(ClientName.ofParts(id), id.n());
   }
 
   /**
@@ -215,7 +216,8 @@ public final class DedupTable {
   }
 
   public boolean isSettled(EditId id) {
-    return isSettled(ClientName.of(id), id.n());
+    ClientOutcomes client = clients.find(id);
+    return client != null && id.n() <= client.settled();
   }
 
   boolean isSettled(ClientName name, long n) {
@@ -438,18 +440,33 @@ public final class DedupTable {
   }
 
   void remember(EditId id, long atMillis, long settled, EditOutcome outcome) {
-    remember(ClientName.of(id), id.n(), atMillis, settled, outcome);
+    ClientOutcomes active = clients.guessEditor(id);
+    if (active != null) {
+      remember(active, false, id.n(), atMillis, settled, outcome);
+    } else {
+      remember(ClientName.of(id), id.n(), atMillis, settled, outcome);
+    }
   }
 
   void remember(ClientName name, long n, long atMillis, long settled, EditOutcome outcome) {
     ClientOutcomes known = clients.find(name);
     ClientOutcomes client = known != null ? known : new ClientOutcomes(name);
 
-    long bytesBefore = known == null ? 0 : known.bytes();
+    remember(client, known == null, n, atMillis, settled, outcome);
+  }
+
+  private void remember(
+      ClientOutcomes client,
+      boolean isNew,
+      long n,
+      long atMillis,
+      long settled,
+      EditOutcome outcome) {
+    long bytesBefore = isNew ? 0 : client.bytes();
     outcomes -= client.size();
-    digest -= known == null ? 0 : known.digest();
+    digest -= isNew ? 0 : client.digest();
     boolean isVisitor =
-        known == null
+        isNew
             || (atMillis > client.latestAtMillis() + VISITOR_PAUSE_MILLIS
                 && clients.hasManyUnpacked());
     client.add(n, outcome, atMillis, tick);
@@ -459,11 +476,11 @@ public final class DedupTable {
     client.trim(settled, horizonTick());
     digest += client.digest();
     outcomes += client.size();
-    if (known == null) {
+    if (isNew) {
       clients.enter(client);
     }
-    if (name.kind() == ClientName.Kind.PARTS
-        && clients.get(name.as(ClientName.Kind.EDITS)) instanceof ClientOutcomes editor) {
+    if (client.kind() == ClientName.Kind.PARTS
+        && clients.get(client.name().as(ClientName.Kind.EDITS)) instanceof ClientOutcomes editor) {
       editor.setHighestPart(ClientOutcomes.UNKNOWN);
     }
     count(client, client.bytes() - bytesBefore - (isVisitor ? clients.pack(client) : 0));

@@ -24,7 +24,11 @@ final class Digests {
 
   /** It is quicker than {@link #streamOf}, which the older formats need. */
   static long of(EditId id) {
-    return of(Hashing.komihash5_0().hashBytesToLong(id.author()), id.n(), 0);
+    return of(of(id.author()), id.n(), 0);
+  }
+
+  static long of(byte[] bytes) {
+    return Hashing.komihash5_0().hashBytesToLong(bytes);
   }
 
   /** It is 0 for first eras, so an item of disk format 10 or earlier keeps its hash. */
@@ -50,7 +54,7 @@ final class Digests {
 
   /** It is 0 for a board without marks, as before format 13. */
   static long of(BoardMarks marks) {
-    return marks.equals(BoardMarks.NONE) ? 0 : stream().putBytes(marks.toBytes()).getAsLong();
+    return marks.equals(BoardMarks.NONE) ? 0 : of(marks.toBytes());
   }
 
   static long of(long first, long second, long third) {

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.base.ActiveFormat;
+import tessera.base.Encoder;
 import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
@@ -47,6 +48,7 @@ public final class BoardSender {
 
   private final Group group;
   private final ActiveFormat format;
+  private final Encoder scratch;
   private final Clock clock;
 
   // The queue is in ticket order, which is also the order of delivery. It is linked, because a
@@ -58,7 +60,9 @@ public final class BoardSender {
   /** It does not exist until this replica has a part in a multi-board edit. */
   private @Nullable LazySteps lazySteps;
 
-  public BoardSender(Group group, ActiveFormat format, Clock clock) {
+  /** The lane's boards share the encoder. */
+  public BoardSender(Group group, ActiveFormat format, Encoder scratch, Clock clock) {
+    this.scratch = scratch;
     this.format = format;
     this.group = group;
     this.clock = clock;
@@ -155,7 +159,8 @@ public final class BoardSender {
       entry = new BoardMessage.Carrier(steps, waiting.message);
     }
     waiting.carried = carried;
-    waiting.ticket = group.multicast(entry.toBytes(format.number()));
+    entry.write(scratch.clear(), format.number());
+    waiting.ticket = group.multicast(scratch.toBytes());
     if (last == null) {
       first = waiting;
     } else {

@@ -21,6 +21,19 @@ public record MemberProgress(
   }
 
   public void write(Encoder out) {
+    write(out, group, view, synced, safe, wanted, delivered, digest);
+  }
+
+  /** Writes a report without making one, since an edit causes about eight. */
+  public static void write(
+      Encoder out,
+      int group,
+      long view,
+      long synced,
+      long safe,
+      long wanted,
+      long delivered,
+      long digest) {
     out.number(group).number(view).number(synced).number(safe).number(wanted);
     out.number(delivered).fixed64(digest);
   }

@@ -220,15 +220,15 @@ public final class SafeTracker implements SyncBatcher.Waiter {
       if (hasHashFor(memberIndex)) {
         raise(memberIndex, TOLD_HASH, divergenceDetector.comparablePosition());
       }
-      new MemberProgress(
-              group,
-              viewMembers.viewNumber(),
-              synced,
-              safeAndHeld,
-              wanted,
-              divergenceDetector.comparablePosition(),
-              divergenceDetector.deliveredDigest())
-          .write(out);
+      MemberProgress.write(
+          out,
+          group,
+          viewMembers.viewNumber(),
+          synced,
+          safeAndHeld,
+          wanted,
+          divergenceDetector.comparablePosition(),
+          divergenceDetector.deliveredDigest());
     }
   }
 

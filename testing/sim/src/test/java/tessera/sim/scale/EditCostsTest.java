@@ -52,11 +52,11 @@ class EditCostsTest {
     "edit.syncs_per_1000, 648",
     "edit.datagrams, 1.56",
     "edit.sent_bytes, 902",
-    "edit.allocated_bytes, 31239",
+    "edit.allocated_bytes, 30876",
     "move.syncs_per_1000, 3606",
     "move.datagrams, 9.36",
     "move.sent_bytes, 3337",
-    "move.allocated_bytes, 160033",
+    "move.allocated_bytes, 158841",
   })
   void hasNotGrownByATenth(String figure, double usual) {
     assertThat(figures.get(figure)).isPositive().isLessThan(ALLOWED_GROWTH * usual);
