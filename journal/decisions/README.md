@@ -3,6 +3,7 @@
 `journal/index` writes this list.
 
 - [A deletion ends one era](a-deletion-ends-one-era.md)
+- [A board that needs a late member waits for it, and does nothing else](a-needed-member-that-limps.md)
 - [A recovered directory is a new cluster id](a-recovered-directory-is-a-new-cluster.md)
 - [One admission queue in the core](admission.md)
 - [All-clears for kept copies](all-clears-for-kept-copies.md)

@@ -1,6 +1,6 @@
 # Servers that lose part of their time
 
-**Decision:** A server sheds its work if it loses 12% of its time to a hypervisor, and four times its neighbours' median, or if it is nearly full and 30 points busier than that median. It then gets no stand-ins, and its boards change their rosters over 8 s. Its answers then say so, and clients leave it for all boards. **Status:** holds in the simulator.
+**Decision:** A server sheds its work if it loses 12% of its time to a hypervisor, and four times its neighbours' median, or if it is nearly full and 30 points busier than that median. It then gets no stand-ins, and its boards change their rosters over 8 s. Its answers then say so, and clients leave it for all boards. **Status:** holds in the simulator, but the changes of rosters now [take turns](a-needed-member-that-limps.md) instead.
 
 ## The problem
 

@@ -74,6 +74,7 @@ final class CoordinatingPhase implements MembershipPhase {
 
   private final Admissions proposed;
   private final long proposedNanos;
+  private final Patience patience;
 
   private ViewChangeReports.@Nullable Cut cut;
   private boolean hasFetched;
@@ -100,6 +101,7 @@ final class CoordinatingPhase implements MembershipPhase {
     this.reports =
         new ViewChangeReports(number, peers, hardState, founding, counters.rechecksRestarted);
     this.proposedNanos = trigger.nowNanos();
+    this.patience = new Patience(components);
 
     counters.viewsProposed.increment();
     for (GroupPeer peer : servers) {
@@ -150,7 +152,7 @@ final class CoordinatingPhase implements MembershipPhase {
 
   @Override
   public void onChangeMessage(GroupPeer from, ViewChangeMessage message) {
-    if (cut != null || !isStillInvited(from)) {
+    if (cut != null || !isTakingPart(from)) {
       return;
     }
     if (message instanceof ViewChangeMessage.Report report) {
@@ -167,6 +169,9 @@ final class CoordinatingPhase implements MembershipPhase {
       return next.seek(); // The reports were being judged against an obsolete roster.
     }
     if (cut == null) {
+      if (patience.outlastsSuspicions()) {
+        return this;
+      }
       invited.keySet().removeIf(peer -> !isStillInvited(peer));
       List<GroupPeer> remaining = List.copyOf(invited.keySet());
       if (!remaining.contains(peers.self())
@@ -186,6 +191,10 @@ final class CoordinatingPhase implements MembershipPhase {
   }
 
   private boolean isStillInvited(GroupPeer peer) {
+    return isTakingPart(peer) && !peer.isSuspected();
+  }
+
+  private boolean isTakingPart(GroupPeer peer) {
     Member member = invited.get(peer);
     MemberStatus memberStatus = peer.memberStatus();
     boolean isWedged =
@@ -194,7 +203,6 @@ final class CoordinatingPhase implements MembershipPhase {
     return member != null
         && member.equals(peer.incarnation())
         && sessions.getOrDefault(peer, -1) == peer.sessions()
-        && !peer.isSuspected()
         && !peers.isBarred(peer)
         && (memberStatus.promise() < number || isWedged);
   }

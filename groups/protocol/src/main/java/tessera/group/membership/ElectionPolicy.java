@@ -33,6 +33,12 @@ final class ElectionPolicy {
    */
   private static final long LOW_PRIORITY_STAGGER_NANOS = MILLISECONDS.toNanos(400);
 
+  /** The same delay on a slow server, which hears late of a sound one's proposal. */
+  private static final long SLOW_STAGGER_NANOS = SECONDS.toNanos(1);
+
+  /** How long a server that has been late waits for a member that reaches no majority. */
+  private static final long ISOLATION_NANOS = SECONDS.toNanos(5);
+
   private static final long FOUNDING_NANOS = SECONDS.toNanos(3);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long PEER_WAIT_NANOS = MILLISECONDS.toNanos(10);
@@ -50,6 +56,7 @@ final class ElectionPolicy {
               peer -> peer.memberStatus().reachability() != QuorumReachability.STARVED)
           .thenComparing(peer -> peer.memberStatus().voter().trust())
           .thenComparingLong(peer -> peer.memberStatus().lastView())
+          .thenComparing(peer -> !peer.isSlow())
           .thenComparing(GroupPeer::isSteady)
           .reversed()
           .thenComparingInt(GroupPeer::rank);
@@ -59,6 +66,7 @@ final class ElectionPolicy {
   private final StepTrigger trigger;
   private final RandomGenerator random;
   private long wantedSinceNanos = Clock.NEVER;
+  private long isolatedSinceNanos = Clock.NEVER;
   private long foundingUntilNanos;
   private long backoffNanos;
   private int attempts;
@@ -98,20 +106,50 @@ final class ElectionPolicy {
       withdraw();
       return Optional.empty();
     }
+    if (awaitsIsolatedMember(seekers)) {
+      wantedSinceNanos = Clock.NEVER;
+      return Optional.empty();
+    }
     boolean isHighPriority = trigger.isHighPriority() || isFounding();
     if (wantedSinceNanos == Clock.NEVER || (isHighPriority && !wasHighPriority)) {
       wantedSinceNanos = trigger.nowNanos();
       wasHighPriority = isHighPriority;
     }
-    long betterCandidates = seekers.stream().filter(this::isBetterCandidate).count();
-    long delayNanos =
-        backoffNanos
-            + betterCandidates * (wasHighPriority ? STAGGER_NANOS : LOW_PRIORITY_STAGGER_NANOS)
-            + (isDiscoveringPeers() ? PEER_WAIT_NANOS : 0);
-    if (betterCandidates == 0 && alive.stream().anyMatch(this::isAboutToSeek)) {
+    long staggerNanos =
+        seekers.stream().filter(this::isBetterCandidate).mapToLong(this::staggerBehind).sum();
+    long delayNanos = backoffNanos + staggerNanos + (isDiscoveringPeers() ? PEER_WAIT_NANOS : 0);
+    if (staggerNanos == 0 && alive.stream().anyMatch(this::isAboutToSeek)) {
       delayNanos += wasHighPriority ? PEER_WAIT_NANOS : LOW_PRIORITY_STAGGER_NANOS;
     }
     return trigger.isPast(wantedSinceNanos + delayNanos) ? Optional.of(alive) : Optional.empty();
+  }
+
+  /**
+   * Whether the majority needs a member that says that it reaches none. That member usually
+   * suspects this server, and would abandon its proposal. If this server was only late, the old
+   * view goes on by itself, whereas a proposal in each of its groups would keep it late. But in a
+   * majority of three or more, that member may instead lack a link which this server has.
+   */
+  private boolean awaitsIsolatedMember(List<GroupPeer> seekers) {
+    int majority = peers.roster().majority();
+    if (seekers.stream().filter(peer -> !isIsolated(peer)).count() >= majority) {
+      isolatedSinceNanos = Clock.NEVER;
+      return false;
+    }
+    isolatedSinceNanos = Math.min(isolatedSinceNanos, trigger.nowNanos());
+    return majority <= 2
+        || (!peers.self().isSteady() && !trigger.isPast(isolatedSinceNanos + ISOLATION_NANOS));
+  }
+
+  private static boolean isIsolated(GroupPeer peer) {
+    return peer.memberStatus().reachability() == QuorumReachability.NO_MAJORITY;
+  }
+
+  private long staggerBehind(GroupPeer better) {
+    if (peers.self().isSlow() && !better.isSlow() && !isIsolated(better)) {
+      return SLOW_STAGGER_NANOS;
+    }
+    return wasHighPriority ? STAGGER_NANOS : LOW_PRIORITY_STAGGER_NANOS;
   }
 
   private boolean isVoter(GroupPeer peer) {
@@ -145,6 +183,7 @@ final class ElectionPolicy {
 
   void withdraw() {
     wantedSinceNanos = Clock.NEVER;
+    isolatedSinceNanos = Clock.NEVER;
   }
 
   /**

@@ -16,8 +16,8 @@ import tessera.log.Log;
 /**
  * The phase of a replica that has promised a coordinator's view number. It acknowledges nothing
  * more in the old view, sends its report once the promise is on disk, and answers rechecks. The
- * phase ends when the new view appears, or the coordinator is suspected or gives up. It needs no
- * timer, because a coordinator that gives up shows that in its {@link MemberStatus}.
+ * phase ends when the new view appears, or the coordinator is suspected or gives up. A coordinator
+ * that gives up shows that in its {@link MemberStatus}.
  */
 final class WedgedPhase implements MembershipPhase {
   private final long number;
@@ -26,6 +26,7 @@ final class WedgedPhase implements MembershipPhase {
   private final GroupPeers peers;
   private final HardState hardState;
   private final Log log;
+  private final Patience patience;
   private boolean isOver;
 
   WedgedPhase(long number, GroupPeer coordinator, ReplicaComponents components, Log log) {
@@ -35,6 +36,7 @@ final class WedgedPhase implements MembershipPhase {
     this.peers = components.peers();
     this.hardState = components.hardState();
     this.log = log;
+    this.patience = new Patience(components);
     hardState.promise(number);
     sendAfterSync(components.report(number));
   }
@@ -73,7 +75,8 @@ final class WedgedPhase implements MembershipPhase {
     boolean isUnderWay =
         memberStatus.promise() == number
             && memberStatus.activity() == MemberStatus.Activity.CHANGING;
-    return isUnderWay && isProposerCurrent() && !coordinator.isSuspected() ? this : next.seek();
+    boolean isAwaited = !coordinator.isSuspected() || patience.outlastsSuspicions();
+    return isUnderWay && isProposerCurrent() && isAwaited ? this : next.seek();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static tessera.base.Invariants.invariant;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.group.api.Roster;
 import tessera.group.message.LogEntry;
@@ -307,11 +308,11 @@ public final class WorkingPhase implements MembershipPhase {
   }
 
   private boolean isChangeDue() {
-    BurstLimiter limiter =
-        needsOtherMembers()
-            ? resources.optionalChanges()
-            : hasGoneMember() ? resources.evictions() : null;
+    BurstLimiter limiter = limiterOfWantedChange();
     StepTrigger trigger = components.trigger();
+    if (!resources.strainingChanges().equals(limiter)) {
+      resources.strainingChanges().onDone(trigger);
+    }
     if (limiter == null) {
       resources.optionalChanges().onDone(trigger);
       resources.evictions().withdraw(trigger);
@@ -337,12 +338,28 @@ public final class WorkingPhase implements MembershipPhase {
     return false;
   }
 
-  private boolean needsOtherMembers() {
+  private @Nullable BurstLimiter limiterOfWantedChange() {
     for (GroupPeer peer : peers.all()) {
       if (peer.isOnRoster() ? isJoiner(peer) : viewMembers.includes(peer)) {
-        return true;
+        return resources.optionalChanges();
       }
     }
-    return dueRoster() != null;
+    Roster due = dueRoster();
+    if (due == null && !hasGoneMember()) {
+      return null;
+    }
+    // A removal does not wait, because a roster that is one too large needs a larger majority.
+    Roster next = due == null ? peers.roster() : due;
+    if (next.size() >= peers.roster().size() && needsLateMember(next)) {
+      return resources.strainingChanges();
+    }
+    return due == null ? resources.evictions() : resources.optionalChanges();
+  }
+
+  /** A learner has been monitored for too short a time to be steady. */
+  private boolean needsLateMember(Roster roster) {
+    Predicate<GroupPeer> isPrompt = peer -> peer.isOnRoster() ? peer.isSteady() : !peer.isSlow();
+    return peers.alive(isPrompt.and(peer -> roster.contains(peer.server()))).size()
+        < roster.majority();
   }
 }

@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import tessera.runtime.Clock;
 
 /**
@@ -26,7 +26,19 @@ public final class BurstLimiter {
   /** A saturated server is in more of a hurry to give tokens back. */
   private static final int TOKENS_PER_URGENT_BURST = 64;
 
-  private final IntSupplier burst;
+  /** The usual rest after a burst, as a multiple of the time that it took. */
+  private static final double REST_FACTOR = 0.5;
+
+  /** A late member has dozens of sequencers, and needs most of its time for edits. */
+  private static final double STRAINED_REST_FACTOR = 8;
+
+  /** Such a burst takes one more replica for each so many that wait, so that thousands end too. */
+  private static final int WAITING_PER_STRAINING_CHANGE = 32;
+
+  /** Gives the size of a burst from the number of replicas that wait. */
+  private final IntUnaryOperator burst;
+
+  private final double restFactor;
   private final long intervalNanos;
   private final Clock clock;
   private final Clock.Timer timer;
@@ -42,8 +54,9 @@ public final class BurstLimiter {
   private long nextNanos;
   private int free;
 
-  private BurstLimiter(IntSupplier burst, long intervalNanos, Clock clock) {
+  private BurstLimiter(IntUnaryOperator burst, long intervalNanos, double restFactor, Clock clock) {
     this.burst = burst;
+    this.restFactor = restFactor;
     this.intervalNanos = intervalNanos;
     this.clock = clock;
     this.timer = clock.timer(this::callWaiting);
@@ -51,7 +64,21 @@ public final class BurstLimiter {
 
   /** Returns a limiter for view changes that admit a joiner or change a roster. */
   public static BurstLimiter ofViewChanges(Clock clock) {
-    return new BurstLimiter(() -> VIEWS_PER_BURST, MILLISECONDS.toNanos(200), clock);
+    return new BurstLimiter(
+        unused -> VIEWS_PER_BURST, MILLISECONDS.toNanos(200), REST_FACTOR, clock);
+  }
+
+  /**
+   * Returns a limiter for additions and evictions that need a member which is often late. After the
+   * loss of a zone all of that server's groups want one, under many sequencers. If they began at
+   * once, it would fall far behind, and they would all stay wedged meanwhile.
+   */
+  public static BurstLimiter ofStrainingChanges(Clock clock) {
+    return new BurstLimiter(
+        waiting -> 1 + waiting / WAITING_PER_STRAINING_CHANGE,
+        MILLISECONDS.toNanos(2_000),
+        STRAINED_REST_FACTOR,
+        clock);
   }
 
   /**
@@ -59,7 +86,8 @@ public final class BurstLimiter {
    * and the member may only be restarting.
    */
   public static BurstLimiter ofEvictions(Clock clock) {
-    return new BurstLimiter(() -> EVICTIONS_PER_BURST, MILLISECONDS.toNanos(200), clock);
+    return new BurstLimiter(
+        unused -> EVICTIONS_PER_BURST, MILLISECONDS.toNanos(200), REST_FACTOR, clock);
   }
 
   /**
@@ -68,8 +96,9 @@ public final class BurstLimiter {
    */
   public static BurstLimiter ofTokenReturns(BooleanSupplier isSaturated, Clock clock) {
     return new BurstLimiter(
-        () -> isSaturated.getAsBoolean() ? TOKENS_PER_URGENT_BURST : TOKENS_PER_BURST,
+        unused -> isSaturated.getAsBoolean() ? TOKENS_PER_URGENT_BURST : TOKENS_PER_BURST,
         MILLISECONDS.toNanos(400),
+        REST_FACTOR,
         clock);
   }
 
@@ -97,7 +126,8 @@ public final class BurstLimiter {
   public void onDone(StepTrigger replica) {
     withdraw(replica);
     if (working.remove(replica) && working.isEmpty()) {
-      nextNanos = Math.min(nextNanos, clock.nanos() + (clock.nanos() - beganNanos) / 2);
+      long restNanos = (long) ((clock.nanos() - beganNanos) * restFactor);
+      nextNanos = Math.min(nextNanos, clock.nanos() + restNanos);
       scheduleNext();
     }
   }
@@ -106,7 +136,7 @@ public final class BurstLimiter {
     if (clock.nanos() >= nextNanos) {
       beganNanos = clock.nanos();
       nextNanos = beganNanos + intervalNanos;
-      free = burst.getAsInt();
+      free = burst.applyAsInt(waiting.size());
       working.clear();
     }
     if (free == 0) {

@@ -16,6 +16,7 @@ import tessera.log.Log;
  * @param checkpoints limits the memory of the checkpoints that are under way
  * @param catchUps limits the state transfers of joiners
  * @param optionalChanges limits the view changes that admit a joiner or change a roster
+ * @param strainingChanges limits instead the additions and evictions that need a late member
  * @param evictions limits the view changes that only evict a silent member
  * @param tokenReturns limits the return of tokens to the first servers of their rosters
  * @param scratch a reusable encoder; a caller must finish with its content before the next use
@@ -33,6 +34,7 @@ public record GroupResources(
     CheckpointBudget checkpoints,
     CatchUpLimiter catchUps,
     BurstLimiter optionalChanges,
+    BurstLimiter strainingChanges,
     BurstLimiter evictions,
     BurstLimiter tokenReturns,
     RejoinTracker rejoinTracker,

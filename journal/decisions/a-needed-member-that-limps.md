@@ -1,0 +1,38 @@
+# A board that needs a late member waits for it, and does nothing else
+
+**Decision:** No view is proposed that needs a member which says that it reaches no majority. A view change outlasts the suspicion of a member that it cannot do without. Additions and evictions that need a late member go one at a time for each sequencer. **Status:** holds in the simulator.
+
+## The problem
+
+With a zone lost, boards that needed a limping server [waited up to 60 s among 800 servers](../runs/eight-hundred-servers-under-faults.md). That server was suspected 870 times in two minutes.
+
+A server that is merely slow did not show this in the simulator. Even one that was 13 times slower cost under a second while the stand-ins came. It took a slow server that also stands still, as one does beside a compiler or under a hypervisor. A trace of each replica's phases then showed three loops:
+
+1. The sequencer suspects the limping follower, and says that it has no majority. The follower wakes, reads that, and proposes a view for every board. That work keeps it late, so the sequencer abandons each proposal. When one succeeds at last, the limping server has the token and must pass it back. The old view would have gone on by itself.
+2. Each suspicion aborted the roster changes that were under way. They were followed by a plain view change, and only then by the roster change again.
+3. The additions were spread over 8 s by the clock. All that fell due during a suspicion began together, just as the server was found alive again.
+
+## The changes, each by itself
+
+The runs are `simulate starved --scene heal --servers 13 --pipelined --load 0.9 --fault-seconds 36 --seconds 0 --stall-millis 300 --stolen 0,0,0,0,0,0,0,0,0,0,0,0,25`. The last server loses a quarter of its time, in stalls that reach about 3 s. The cells are single runs, and give the longest wait, and how many edits waited over 2 s.
+
+| each row adds a change | `--slowest-cost 5` | the same, `--seed 2` | `--slowest-cost 8` |
+| --- | --- | --- | --- |
+| before | 8.6 s; 1,797 | 15.3 s; 3,100 | 18.2 s; 7,694 |
+| no proposal that needs an isolated member (`ElectionPolicy`) | 4.0 s; 381 | | at least 12.2 s; 3,298 |
+| a change outlasts suspicions for 4 s (`Patience`), and a slow server proposes last | | 14.1 s; 2,050 | 8.6 s; 2,078 |
+| one addition at a time (`BurstLimiter`), and no spreading by the clock | | 7.7 s; 1,457 | 8.0 s; 1,131 |
+
+Much of what is left is the stall itself, and the backlog that the slow server then has to log. No protocol can shorten that while the board needs the server.
+
+## What went wrong
+
+We first made every member wait 2 s before it counted on an isolated one. But with five members, a sound server may be the only one that reaches a majority, and two cases of `PartitionTest` then took 3 s. So in a majority of three or more, only a server that has itself been late waits. In a majority of two, the isolated member certainly suspects the proposer.
+
+We also considered a longer spread, of 30 s. The directory lets only 32 boards arrive at a server at once, so a server with thousands of boards would have taken many minutes. Taking turns goes as fast as the late member answers.
+
+## What it costs
+
+A server that has lately been late, and is the only one to reach a majority of five or more, leads up to 5 s later. So does any such server if the links break in the first 4 s of a view change.
+
+The tests are in `LimpingMemberTest`.
