@@ -22,12 +22,17 @@ The runs are `simulate starved --scene heal --servers 13 --pipelined --load 0.9 
 | no proposal that needs an isolated member (`ElectionPolicy`) | 4.0 s; 381 | | at least 12.2 s; 3,298 |
 | a change outlasts suspicions for 4 s (`Patience`), and a slow server proposes last | | 14.1 s; 2,050 | 8.6 s; 2,078 |
 | one addition at a time (`BurstLimiter`), and no spreading by the clock | | 7.7 s; 1,457 | 8.0 s; 1,131 |
+| and then a rest of eight times its duration, which was chosen | | 9.6 s; 1,834 | 8.1 s; 1,133 |
 
 Much of what is left is the stall itself, and the backlog that the slow server then has to log. No protocol can shorten that while the board needs the server.
 
 ## What went wrong
 
 We first made every member wait 2 s before it counted on an isolated one. But with five members, a sound server may be the only one that reaches a majority, and two cases of `PartitionTest` then took 3 s. So in a majority of three or more, only a server that has itself been late waits. In a majority of two, the isolated member certainly suspects the proposer.
+
+The first limiter rested for half of a change's duration. A dozen sequencers then sent a steadily slow server all of its changes in 3 s, and `CollapseTest.standInsForALostZoneDoNotSinkALimpingServer` failed with a wait of 1.2 s. The longer rest gives 0.74 s there. **The clock's spreading gave 0.38 s,** probably because the sequencers' first changes did not begin together.
+
+A view that removes a live member leaves it out, unless another member says that it is slow. We tried keeping the leaver whenever another member had yet to report. That costs a third view change more often, and we had no scene in which it gained anything, so it was dropped.
 
 We also considered a longer spread, of 30 s. The directory lets only 32 boards arrive at a server at once, so a server with thousands of boards would have taken many minutes. Taking turns goes as fast as the late member answers.
 
@@ -36,3 +41,11 @@ We also considered a longer spread, of 30 s. The directory lets only 32 boards a
 A server that has lately been late, and is the only one to reach a majority of five or more, leads up to 5 s later. So does any such server if the links break in the first 4 s of a view change.
 
 The tests are in `LimpingMemberTest`.
+
+## Returns and a loss of power
+
+These were studied with the same trace, and nothing in the groups was changed for them.
+
+- **A zone's return** cost no wait over 0.6 s among 18 servers, and 0.9 s when some of them lost up to 45% of their time. A single cold server's return cost 0.42 s at most, on three seeds. The waits on real machines had [another cause](../bugs/idle-connection-after-an-outage.md), in the client.
+- **A return takes about 1.6 times as many view changes as the stand-ins did.** On a busy fleet, about half of the removals keep the stand-in in the view, and a third change then drops it. Boards of five or more also take their other absent members back.
+- **After a loss of power,** 30 servers that were 70% busy had installed nine in ten of their views within 20 s. They then took 50 s more for the backlog, most of it on the busiest boards, whose servers were full. We found no loop there, only a lack of spare capacity. That run was too small to show the thousands of late replicas that 800 servers had.
