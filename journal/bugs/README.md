@@ -4,6 +4,7 @@
 
 - [A board was 404 in the first moment of a restore](404-as-a-restore-begins.md)
 - [A backup saved two boards under one name](a-backup-has-one-name-twice.md)
+- [A checkpoint that asked for no room could spend the reserve of a full disk](a-careless-checkpoint-spends-the-reserve.md)
 - [A copy gave up while the only holder rebooted](a-copy-passes-over-a-silent-holder.md)
 - [A dead member was never replaced once old history had gone](a-copy-waits-for-expired-edits.md)
 - [A wiped member waited for a dead one to give history that had expired](a-copy-waits-for-expired-history.md)

@@ -235,9 +235,12 @@ final class SegmentReclaimer {
   private void move(StoredLedger ledger) {
     if ((segments.isFull() || segments.isRetrying()) && ledger.shrink()) {
       moves.increment();
-    } else if (carrier.evacuates() || writer.canAfford(ledger.bytesToMove())) {
+    } else if (writer.canAfford(ledger.bytesToMove())) {
       moves.increment();
       ledger.moveForward();
+    } else if (carrier.evacuates()) {
+      moves.increment();
+      ledger.moveWithoutRoom();
     }
   }
 }

@@ -42,6 +42,7 @@ final class StoredLedger implements Ledger {
   private @Nullable Runnable rewriter;
   private @Nullable BooleanSupplier shrinker;
   private boolean isDivisible;
+  private boolean hasFailedToMove;
   private LedgerCarrier.@Nullable Copy copy;
   private boolean hasOwnersPieces;
 
@@ -460,6 +461,19 @@ final class StoredLedger implements Ledger {
       writeBareBase(state(), wasDamaged());
     } else if (checkpointer != null) {
       checkpointer.run();
+    }
+  }
+
+  /**
+   * Works like {@link #moveForward}, when a checkpoint would take the last of a full disk's
+   * reserve. An owner that has no plan for a full disk is asked only if frames cannot be read.
+   */
+  void moveWithoutRoom() {
+    boolean hasPlan = shrinker != null || isDivisible;
+    if (hasPlan || hasFailedToMove || checkpointer == null || !needsCheckpointToMove()) {
+      moveForward();
+    } else {
+      evacuate(() -> hasFailedToMove = true);
     }
   }
 

@@ -180,17 +180,8 @@ final class ReclaimingTest {
     rig.restartWith(SETTINGS.withBudgetBytes(1L << 30));
     String checkpoint = "x".repeat(2_000);
     for (int group = 1; group <= 50; group++) {
-      Ledger ledger = rig.group(group);
-      ledger.checkpoint(0, bytes(checkpoint), List.of());
-      // As a replica does, the owner asks for room, and otherwise has its ledger carried forward.
-      ledger.onCheckpointWanted(
-          () -> {
-            if (rig.log.reserve(checkpoint.length())) {
-              ledger.checkpoint(0, bytes(checkpoint), List.of());
-            } else {
-              ledger.carryForward();
-            }
-          });
+      rig.group(group).checkpoint(0, bytes(checkpoint), List.of());
+      checkpointWhenAsked(group, checkpoint);
     }
     writeHistory(4 * BUDGET);
     rig.disk.setFull(true);
