@@ -24,6 +24,7 @@ public final class SharedRoom {
   private final List<SharedRoom> parts;
 
   private volatile long bytes;
+  private volatile long logBytes;
 
   /** All bytes are exempt until a survey has shown which are. */
   private volatile long exemptBytes = ALL;
@@ -57,6 +58,10 @@ public final class SharedRoom {
   /** Says whether entries are moving here from other files, which will then free their room. */
   void setImporting(boolean isImporting) {
     this.isImporting = isImporting;
+  }
+
+  void setLogBytes(long logBytes) {
+    this.logBytes = logBytes;
   }
 
   /** Reports this archive's size. */
@@ -105,13 +110,19 @@ public final class SharedRoom {
   /**
    * Lowers the limit after a {@link QuotaProbe} has found a quota. That cannot be more than all
    * that is in use on the disk, so archives beyond their share of that are beyond their share of
-   * the quota, whatever other programs have written. They give up an eighth at a time.
+   * the quota, whatever other programs have written. Nor would they have taken the headroom beside
+   * this server's logs, had they known the quota, though the logs cost them at most half of their
+   * share. They give up an eighth at a time.
    */
   void onQuotaReached(ArchiveFolder.Space space) {
     double share = (double) space.allowed() / space.total();
-    long shareOfQuota = (long) (share * (space.total() - space.free()));
-    if (usedBytes() > shareOfQuota) {
-      limitUnderQuota = Math.max(shareOfQuota, usedBytes() / 8 * 7);
+    var quota = new ArchiveFolder.Space(0, 0, space.total() - space.free());
+    long shareOfQuota = (long) (share * quota.total());
+    long besideLogs =
+        quota.total() - Room.headroomOf(quota) - parts.stream().mapToLong(it -> it.logBytes).sum();
+    long most = Math.max(shareOfQuota / 2, Math.min(shareOfQuota, besideLogs));
+    if (usedBytes() > most) {
+      limitUnderQuota = Math.max(most, usedBytes() / 8 * 7);
     }
   }
 

@@ -158,6 +158,7 @@ final class Upkeep {
     boolean lacksRoom = hasWriteFailed || log.isDiskFull();
     hasWriteFailed = false;
     long nowNanos = clock.nanos();
+    shared.setLogBytes(log.diskBytes());
     store.submit(
         () -> {
           quota.step(lacksRoom, nowNanos);

@@ -165,6 +165,11 @@ final class MemoryHistory implements Log, Ledger {
   }
 
   @Override
+  public long diskBytes() {
+    return 0;
+  }
+
+  @Override
   public long costOfBases() {
     return 0;
   }

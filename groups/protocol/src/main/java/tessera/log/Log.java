@@ -90,6 +90,9 @@ public interface Log {
   /** Returns what it takes to restore, or to rewrite, every ledger's base, as a number of bytes. */
   long costOfBases();
 
+  /** Returns how much of the disk its segments take, with the spare ones. */
+  long diskBytes();
+
   /** Counts the bytes of the records that have been appended to any ledger since the start. */
   long recordBytes();
 

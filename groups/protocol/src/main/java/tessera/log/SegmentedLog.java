@@ -366,6 +366,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public long diskBytes() {
+    return segments.count() * segments.segmentBytes();
+  }
+
+  @Override
   public long recordBytes() {
     return writer.recordBytes();
   }

@@ -168,6 +168,15 @@ final class ArchiveRoomTest {
   }
 
   @Test
+  void theyDoSoIfTheLogTakesOverHalfOfTheQuota() {
+    archive.rig.disk.setCapacity(100_000_000);
+    archive.rig.group(1).checkpoint(1, new byte[1_100_000], List.of());
+    archive.rig.sync();
+
+    underAQuotaTheOldestEntriesMakeRoomForNewOnes();
+  }
+
+  @Test
   void aQuotaThatOtherFilesHaveUsedUpCostsNoEntry() {
     archive.rig.disk.setCapacity(100_000_000);
     archive.folder.setQuota(archive.rig.disk.usedBytes() / 2);
