@@ -18,6 +18,23 @@ The test asked in the very moment in which the copy began. The link then sends a
 
 The stream of its own needs no state and no thresholds, and serves answers of any size. The test now asks at those three later times, when a page takes far longer than the timeout.
 
+## As the copy begins
+
+`HistoryCopyTest.itDoesSoEvenAsTheCopyBegins` asks at that first moment, on 400 seeds, and was at first left as an expected failure. We took its cause to be the link's single queue of retransmissions. With a queue for each stream it still failed, on its 32nd seed.
+
+A trace of the datagrams showed why. The answer came from one peer and the page from the other. The page's short frames took each of the path's tokens as it came, so the answer's one long datagram never found enough. No sender can mend that, since only the receiver knows of both.
+
+| Change | What it does |
+| --- | --- |
+| Streams take turns at retransmission, and while a few have lost frames, every other datagram begins with a new frame of another. | A short message passes a lost window on the same link (`RetransmissionTest.aShortMessageDoesNotWaitForTheLostWindowOfALongOne`). |
+| A lane's first pages have 1, 2, 4 edits and so on. | Little is in flight when the read comes. |
+| A page waits for the board's reads that came before it, for a second at most (`ReadsFirst`). | The next page leaves the path to the answer. |
+| A read goes to the peer that is sending a page. | The two then share one link, which has learnt the path's pace. |
+
+The second and third were measured only together. With them the slowest of 2,800 answers at the copy's start took 627 ms. But 3 of 126 later reads then failed. It turned out that the test of those had mostly asked for an edit that the replica had itself, and that a forwarded one passed only by chance. With the fourth change, 120 forwarded reads took at most 348 ms (`itDoesSoForAnEditThatItCopiesLate`).
+
+A first version let any stream's new frames into those datagrams. On a path that drops nine in ten, the large transfer then added frames faster than it repaired them, so it is now passed over.
+
 ## What is left
 
-While a link learns that its path is narrow, all its streams wait behind the frames that were lost. A queue of retransmissions for each stream would end that. It was not built. `HistoryCopyTest.itDoesSoEvenAsTheCopyBegins` is the expected failure.
+Any other answer that comes from one peer while a large transfer comes from another shares the narrow path with it by chance.

@@ -140,6 +140,10 @@ public final class HistoryCopier {
   private final Set<GroupId> incomplete = new HashSet<>();
   private final Queue<Copy> due = new ArrayDeque<>();
   private int running;
+
+  /** A lane's first pages are small, since a link finds a narrow path only by losing datagrams. */
+  private int firstPageEdits = 1;
+
   private Runnable listener = () -> {};
   private Lender lender = (wish, answer) -> answer.accept(new Answer.Edits(List.of()));
   private Caller caller = (lane, command, deadline, answer) -> answer.accept(NOT_NOW);
@@ -297,7 +301,7 @@ public final class HistoryCopier {
     /** The former members that have offered some of the missing edits. */
     private final Set<ServerId> offerers = new LinkedHashSet<>();
 
-    private int pageEdits = FIRST_PAGE_EDITS;
+    private int pageEdits = firstPageEdits;
 
     /** This doubles with each round in which every page arrives. */
     private int pagesAtOnce = 1;
@@ -536,7 +540,7 @@ public final class HistoryCopier {
         int pages = donors.isEmpty() ? 1 : Math.min(pagesAtOnce, mostPagesAtOnce());
         long last = lackingThrough;
         int step = pageEdits;
-        pagesAtOnce = 2 * pages;
+        pagesAtOnce = firstPageEdits < FIRST_PAGE_EDITS ? 1 : 2 * pages;
         awaited = 2; // An answer may come at once, and must not end the round.
         askNext();
         for (int page = 1; page < pages && after + (long) page * step < last; page++) {
@@ -581,6 +585,7 @@ public final class HistoryCopier {
         long fitting = (long) PAGE_BYTES * entries.size() / Math.max(1, bytes);
         pageEdits =
             (int) Math.max(1, Math.min(Math.min(fitting, 2L * pageEdits), HistoryPage.MAX_EDITS));
+        firstPageEdits = Math.min(2 * firstPageEdits, FIRST_PAGE_EDITS);
       }
 
       private void onAhead(List<Entry> entries) {

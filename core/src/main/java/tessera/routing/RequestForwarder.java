@@ -46,6 +46,7 @@ final class RequestForwarder {
   private final Zones zones;
   private final ClientSpreader spreader;
   private final CoordinatorRotation coordinators;
+  private final ReadsFirst readsFirst;
   private final Clock clock;
   private final TimeoutQueue deadlines;
   private final Counter open;
@@ -73,6 +74,7 @@ final class RequestForwarder {
     this.zones = zones;
     this.spreader = new ClientSpreader(self, monitoredServers, zones);
     this.coordinators = new CoordinatorRotation(deadlines);
+    this.readsFirst = new ReadsFirst(deadlines);
     this.clock = clock;
     this.deadlines = deadlines;
     this.open = metrics.counter("requests_open", "Requests that await their answer");
@@ -90,7 +92,13 @@ final class RequestForwarder {
     var forwarded = new ForwardedRequest(route, local, request, deadlineNanos, refusals, reply);
     if (open.value() > MAX_OPEN) {
       forwarded.fail(RoutingRefusals.overloaded(self + " has too many requests open"));
+    } else if (request instanceof Request.HistoryCopy copy && copy.isPacked()) {
+      forwarded.onDone = readsFirst.onPage(route);
+      readsFirst.afterReads(route.group(), forwarded::start);
     } else {
+      if (request instanceof Request.History) {
+        forwarded.onDone = readsFirst.onRead(route.group());
+      }
       forwarded.start();
     }
   }
@@ -130,6 +138,7 @@ final class RequestForwarder {
     private final @Nullable ServerId coordinator;
     private @Nullable RosterIterator candidates;
     private OutstandingCalls.@Nullable Call call;
+    private @Nullable Runnable onDone;
     private boolean isLocalUntried;
     private boolean withLocalReplica;
     private boolean isPastDeadline;
@@ -249,7 +258,8 @@ final class RequestForwarder {
         return;
       }
       if (candidates == null) {
-        int rank = zones.nearestTo(likelySequencerRank(route), route.roster());
+        int donor = request instanceof Request.History ? readsFirst.rankOfDonor(route) : -1;
+        int rank = donor >= 0 ? donor : zones.nearestTo(likelySequencerRank(route), route.roster());
         candidates = new RosterIterator(route.roster(), rank, self, monitoredServers);
         if (zones.isAnyFar()) {
           candidates.keepOrder();
@@ -466,6 +476,9 @@ final class RequestForwarder {
       done = true;
       cancel();
       open.add(-1);
+      if (onDone != null) {
+        onDone.run();
+      }
       if (answer instanceof Answer.Refused refused) {
         refusals.onRefused(route, request, deadlineNanos, refused, reply);
       } else {

@@ -159,6 +159,11 @@ final class DeficitRoundRobin {
       deficitBytes -= bytes;
     }
 
+    /** Gives up the rest of this turn. */
+    void pass() {
+      deficitBytes = 0;
+    }
+
     private void followSuccessor() {
       if (scheduler.successor != null) {
         scheduler = scheduler.successor.get();

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
-import org.agrona.collections.LongArrayQueue;
 import tessera.runtime.Clock;
 import tessera.runtime.Network;
 
@@ -55,11 +54,7 @@ final class LossDetector {
   /** The datagrams in flight, oldest first. The congestion window bounds their number. */
   private final ArrayDeque<SentDatagram> inFlight = new ArrayDeque<>();
 
-  /**
-   * The frames to retransmit. Each appears at most once, so the {@link SendWindow} bounds the
-   * queue.
-   */
-  private final LongArrayQueue retransmissions = new LongArrayQueue();
+  private final Retransmissions retransmissions;
 
   private long highestAcked;
   private long highestAckedNanos;
@@ -74,6 +69,7 @@ final class LossDetector {
   LossDetector(CongestionWindow window, SendWindow sent, JumboPath jumbo) {
     this.jumbo = jumbo;
     this.sent = sent;
+    this.retransmissions = new Retransmissions(sent);
     this.window = window;
   }
 
@@ -150,10 +146,7 @@ final class LossDetector {
         window.onSilenceEnded(); // Those losses say nothing about the smaller datagrams.
       }
       for (long frame : lost.frames()) {
-        if (!sent.isAcked(frame) && !sent.awaitsRetransmission(frame)) {
-          sent.setAwaitsRetransmission(frame, true);
-          retransmissions.addLong(frame);
-        }
+        retransmissions.add(frame);
       }
     }
   }
@@ -170,23 +163,11 @@ final class LossDetector {
     return width.isNarrow();
   }
 
-  /**
-   * Returns the next frame to retransmit, if there is one and it has at most {@code room} bytes, or
-   * else {@link SendWindow#NONE}.
-   */
-  long nextRetransmission(int room) {
-    if (!hasRetransmissions() || sent.length(retransmissions.peekLong()) > room) {
-      return SendWindow.NONE;
-    }
-    long frame = retransmissions.pollLong();
-    sent.setAwaitsRetransmission(frame, false);
-    return frame;
+  Retransmissions retransmissions() {
+    return retransmissions;
   }
 
   boolean hasRetransmissions() {
-    while (!retransmissions.isEmpty() && sent.isAcked(retransmissions.peekLong())) {
-      retransmissions.pollLong();
-    }
     return !retransmissions.isEmpty();
   }
 

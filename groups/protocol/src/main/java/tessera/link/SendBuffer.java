@@ -8,6 +8,7 @@ import java.util.Map;
 import tessera.base.Counter;
 import tessera.base.Encoder;
 import tessera.base.Member;
+import tessera.link.DeficitRoundRobin.ScheduledChannel;
 
 /**
  * Splits a session's messages into frames, which a {@link SendWindow} keeps until they are
@@ -76,7 +77,7 @@ final class SendBuffer {
    * control allows it and a source has data. Otherwise it returns {@link SendWindow#NONE}.
    */
   long next(int room) {
-    if (window.frames() >= StreamFrame.WINDOW || window.bytes() >= WINDOW_BYTES) {
+    if (isWindowFull()) {
       return SendWindow.NONE;
     }
     if (!mayBegin()) {
@@ -85,17 +86,45 @@ final class SendBuffer {
           : nextFragment(splitByStream.values().iterator().next(), room);
     }
     for (var channel = scheduler.next(); channel != null; channel = scheduler.next()) {
-      Remainder remainder = splitByStream.isEmpty() ? null : splitByStream.get(channel.stream());
-      if (remainder != null || channel.poll(peer, message.clear())) {
-        long frame =
-            remainder != null
-                ? nextFragment(remainder, room)
-                : firstFragment(channel.stream(), room);
-        channel.charge(window.length(frame) + StreamFrame.MAX_OVERHEAD_BYTES);
+      long frame = nextOf(channel, room);
+      if (frame != SendWindow.NONE) {
         return frame;
       }
     }
     return SendWindow.NONE;
+  }
+
+  /** Works like {@link #next}, but passes over the streams that have frames to send again. */
+  long nextBeside(Retransmissions lost, int room) {
+    long frame = SendWindow.NONE;
+    int passes = isWindowFull() || !mayBegin() ? -1 : lost.streams();
+    while (frame == SendWindow.NONE && passes >= 0) {
+      ScheduledChannel channel = scheduler.next();
+      if (channel == null) {
+        break;
+      } else if (lost.hasFramesOf(channel.stream())) {
+        channel.pass();
+        passes--;
+      } else {
+        frame = nextOf(channel, room);
+      }
+    }
+    return frame;
+  }
+
+  private boolean isWindowFull() {
+    return window.frames() >= StreamFrame.WINDOW || window.bytes() >= WINDOW_BYTES;
+  }
+
+  private long nextOf(ScheduledChannel channel, int room) {
+    Remainder remainder = splitByStream.isEmpty() ? null : splitByStream.get(channel.stream());
+    if (remainder == null && !channel.poll(peer, message.clear())) {
+      return SendWindow.NONE;
+    }
+    long frame =
+        remainder != null ? nextFragment(remainder, room) : firstFragment(channel.stream(), room);
+    channel.charge(window.length(frame) + StreamFrame.MAX_OVERHEAD_BYTES);
+    return frame;
   }
 
   /** See {@link SendWindow#release}. */

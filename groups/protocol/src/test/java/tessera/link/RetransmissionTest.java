@@ -154,6 +154,18 @@ final class RetransmissionTest {
   }
 
   @Test
+  void aShortMessageDoesNotWaitForTheLostWindowOfALongOne() {
+    police(20_000);
+    a.send(b, 1, new byte[200_000]);
+    network.runMillis(200);
+
+    a.send(b, 2, new byte[100]);
+
+    network.runUntil(() -> b.bytesOn(2) > 0, 500);
+    network.runUntil(() -> b.bytesOn(1) > 0, 30_000);
+  }
+
+  @Test
   void lightTrafficIsSoonPromptAgainWhenANarrowPathWidens() {
     police(5_000);
     a.send(b, 1, new byte[40_000]);

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
@@ -132,11 +131,30 @@ final class HistoryCopyTest extends GroupScenario {
     recover();
   }
 
-  /** About one seed in twenty fails, and any change of timing picks others. */
+  /** On most seeds the test above asks for an edit that the replica has from its peer's log. */
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 4_000, 8_000})
+  void itDoesSoForAnEditThatItCopiesLate(int millis) {
+    begin(THREE.withSmallSettings());
+    for (int edit = 0; edit < 160; edit++) {
+      int bytes = edit == 120 ? 932 : 3_500;
+      confirmVia(D, book("c", "B1", 0, 5), annotateWithNoise("c", bytes, edit), cancel("c"));
+    }
+    confirmManyVia(D, 30);
+    fleet.runFor(ofSeconds(1));
+    refillSlowly(F);
+    fleet.runFor(ofMillis(millis));
+    long misses = fleet.server(F).metric("history_misses_total");
+
+    var request = fleet.planner("ines").via(F).withAttempts(1).history(board, 120, 1);
+
+    assertThat(answerTo(request)).isInstanceOf(Answer.Edits.class);
+    assertThat(fleet.server(F).metric("history_misses_total")).isGreaterThan(misses);
+    recover();
+  }
+
+  /** The link has just lost most of a window. Few seeds show a wait, so this tries many. */
   @Test
-  @ExpectedToFail(
-      value = "a link sends every lost frame again before any new one, whatever their streams",
-      withExceptions = Violation.class)
   void itDoesSoEvenAsTheCopyBegins() {
     for (long seed = 1; seed <= 400; seed++) {
       beginOnSeed(seed, THREE.withSmallSettings());
