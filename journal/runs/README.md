@@ -29,6 +29,7 @@
 - [Independent tests of the fixes in format 13](independent-tests-of-format-13.md)
 - [Independent tests of stand-ins](independent-tests-of-stand-ins.md)
 - [Lanes in an interrupted recovery](lanes-in-an-interrupted-recovery.md)
+- [The last independent check, with the additions to the API](last-independent-check.md)
 - [A leftover restart revived a server that had to stay dead](leftover-restart.md)
 - [Accepted losses on real servers](losses-on-real-servers.md)
 - [Five bugs in multi-board edits that a code review found](multi-board-review.md)
