@@ -170,17 +170,22 @@ public final class CopySpreader {
       return;
     }
     List<Report.Site> others = targets.subList(1, targets.size());
+    boolean wasCovered = kept.isCovered;
     Consumer<CopySender.Outcome> done =
         outcome -> {
+          // This server has had a round to find the same, so its copy stays and needs holders.
+          boolean isDisputed =
+              outcome == CopySender.Outcome.COVERED && wasCovered && !kept.copy.isInPlace();
           kept.isCovered = outcome == CopySender.Outcome.COVERED;
           boolean isFailed = outcome == CopySender.Outcome.FAILED;
           window = isFailed ? Math.max(1, window / 2) : Math.min(MAX_LOAD, window + 1);
           hasTransferFailed |= isFailed || outcome == CopySender.Outcome.UNREADABLE;
           if (isFailed || outcome == CopySender.Outcome.TAKEN) {
             send(kept, others, isFailed ? missing : missing - 1, then);
+          } else if (isDisputed) {
+            send(kept, others, missing, () -> reexamine(kept, then));
           } else {
-            copies.reexamine(kept);
-            then.run();
+            reexamine(kept, then);
           }
         };
     String transfer = self.server().name() + "/" + self.incarnation() + "/" + ++transfers;
@@ -195,6 +200,11 @@ public final class CopySpreader {
             calls,
             done)
         .start();
+  }
+
+  private void reexamine(LocalCopy kept, Runnable then) {
+    copies.reexamine(kept);
+    then.run();
   }
 
   private void leave(
