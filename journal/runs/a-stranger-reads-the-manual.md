@@ -39,5 +39,8 @@ The same reader checked the tests that were changed or deleted since `7e778559`.
 | `DeferredSealTest` | It went with the live upgrade from format 11. `SetAsideTest` covers a deletion in today's formats. |
 | `RedoneEditsTest` | It went with the redoing of lost edits. `NothingIsRedoneTest` asserts the opposite, and has the scenarios of both its expected failures. |
 
-Two new expected failures were checked. `VouchTest.itDoesSoEvenIfItsPeersAreChangingViews` is an old bug: copied into `7e778559`, it fails in the same way on seeds 1 to 4.
+Later changes were read as they landed. Those of `BackupRestoreTest`, `EraIdsTest`, `StandInTest` and the simulator's `HonestErrors`, `RivalEdits` and `AdoptionCheck` are as strict, or mend a false alarm.
+`VouchTest` had moved to the server's command, which now repeats a `vouch`. The library's single call still has the bug, so the earlier form is back as `soDoesOneThatIsNotRepeated`.
+
+Two new expected failures were checked. `VouchTest.itDoesSoEvenIfItsPeersAreChangingViews` showed an old bug: copied into `7e778559`, it fails in the same way on seeds 1 to 4.
 That of `UsersAppBackupTest` was judged by reading. It is the rest of an old bug, since the release could lose such an app's state even without a backup.

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.sim.check.Violation;
@@ -92,6 +93,29 @@ class VouchTest extends GroupScenario {
 
   @Test
   void itDoesSoEvenIfItsPeersAreChangingViews() {
+    restartFDuringAStalledViewChange();
+
+    var order = new Command.Rescue.Order(board.group().orElseThrow().number(), board.epoch());
+    SimulatedServer server = fleet.server(F);
+    server.inNextTurn(() -> server.node(0).obey(new Command.Rescue(List.of(order)), unused -> {}));
+    fleet.runFor(MOMENT);
+
+    requireThatNoSecondVouchIsNeeded();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a vouch takes no number from a peer that is changing views",
+      withExceptions = Violation.class)
+  void soDoesOneThatIsNotRepeated() {
+    restartFDuringAStalledViewChange();
+
+    vouchOn(fleet.server(F));
+
+    requireThatNoSecondVouchIsNeeded();
+  }
+
+  private void restartFDuringAStalledViewChange() {
     begin(THREE);
     confirmVia(D);
     fleet.restart(F);
@@ -100,10 +124,9 @@ class VouchTest extends GroupScenario {
     fleet.runFor(MOMENT);
     fleet.restart(F);
     fleet.runFor(MOMENT);
-    var order = new Command.Rescue.Order(board.group().orElseThrow().number(), board.epoch());
-    SimulatedServer server = fleet.server(F);
-    server.inNextTurn(() -> server.node(0).obey(new Command.Rescue(List.of(order)), unused -> {}));
-    fleet.runFor(MOMENT);
+  }
+
+  private void requireThatNoSecondVouchIsNeeded() {
     fleet.crash(E);
     fleet.server(D).stallDisk(false);
 
