@@ -80,9 +80,16 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     if (isOver(await.era())
         || (await.servers().equals(directory.awaitedServers()) && !directory.isRecovering())) {
       return ChangeRejection.STALE.because("that is known, or the recovery is over");
+    } else if (directory.format() >= Formats.EXCUSED_STRANGERS
+        && await.servers().stream().anyMatch(this::isExcusedStranger)) {
+      return ChangeRejection.STALE.because("a server has been removed since the list was made");
     }
     directory.setEra(directory.era().awaiting(await.servers()));
     return Optional.empty();
+  }
+
+  private boolean isExcusedStranger(ServerId server) {
+    return directory.position(server) == null && !directory.awaitedServers().contains(server);
   }
 
   Optional<Rejection> awaitStrangers(DirectoryChange.AwaitStrangers await) {

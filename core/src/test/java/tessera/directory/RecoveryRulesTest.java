@@ -12,6 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.app.Rejection;
 import tessera.base.Address;
 import tessera.base.ClusterId;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -170,6 +171,21 @@ class RecoveryRulesTest {
         new BoardEntry(name, SETTINGS, FORGOTTEN, new Roster(SERVERS), 3, List.of(), null, false);
 
     BrokenPromise.require(!board.isDisplaced(), "an upgraded board takes edits", name);
+  }
+
+  @Test
+  void aListThatWasMadeBeforeARemovalDoesNotUndoIt() {
+    assertThat(apply(new DirectoryChange.RecordFormat(Formats.EXCUSED_STRANGERS))).isEmpty();
+    directory.enterEraOf(new Roster(1L << 20, SERVERS, false), 0);
+    List<ServerId> awaited = List.of(Directory.UNLISTED);
+    apply(new DirectoryChange.AwaitStrangers(1, awaited));
+    var removal =
+        new DirectoryChange.Assign(Directory.UNLISTED, FleetPosition.Duty.REMOVED, List.of());
+    assertThat(apply(removal)).isEmpty();
+
+    apply(new DirectoryChange.AwaitServers(1, awaited));
+
+    assertThat(directory.awaitedServers()).isEmpty();
   }
 
   private void loseEdits(int era) {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command.Survey.RollCall;
+import tessera.api.Event;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -131,6 +132,19 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     timer.setWithin(0);
   }
 
+  /** If a call whose answer was lost were repeated, it would undo the operator's removal. */
+  @Override
+  public void onAdvanced(Event event) {
+    if (!strangers.isEmpty()) {
+      onTold(mirror.directory().awaitedServers(), mirror.directory().eraNumber());
+    }
+  }
+
+  private void onTold(List<ServerId> told, int era) {
+    told.forEach(strangers::remove);
+    named.onRecorded(told, era);
+  }
+
   /** What a mirror that has been given up knew must reach no other directory. */
   @Override
   public void onDisagreement() {
@@ -182,12 +196,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     } else if (!strangers.isEmpty()) {
       List<ServerId> told = List.copyOf(strangers);
       int era = copy.eraNumber();
-      call(
-          new DirectoryChange.AwaitStrangers(era, told),
-          () -> {
-            told.forEach(strangers::remove);
-            named.onRecorded(told, era);
-          });
+      call(new DirectoryChange.AwaitStrangers(era, told), () -> onTold(told, era));
     } else if (owesRestoreEnd()) {
       call(new DirectoryChange.SetRestoring(false), () -> sawRestoreEnd = false);
     } else if (copy.whyIncomplete().isPresent()) {

@@ -103,6 +103,9 @@ public final class Formats {
   /** A recovering directory takes a drain or a removal back without judging it again. */
   public static final int LOST_DUTIES = 13;
 
+  /** A recovery's list of awaited servers cannot bring back a stranger that has been removed. */
+  public static final int EXCUSED_STRANGERS = 13;
+
   /** A board is told that an edit has no {@code at}, and can be set to require one. */
   public static final int UNDATED_EDITS = 13;
 
