@@ -1,7 +1,6 @@
 package tessera.api;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -27,8 +26,6 @@ public final class ServerHeap {
   /** A lane publishes a count once it has changed by this fraction of the heap. */
   private static final int STEPS = 1 << 16;
 
-  private static final int EDITIONS = 64;
-
   /** Clients keep this much of their shares even if the boards have overrun theirs. */
   private static final double LEAST_FOR_CLIENTS = 0.25;
 
@@ -37,17 +34,8 @@ public final class ServerHeap {
   private final int lanes;
   private final Map<Object, Long> totals;
 
-  /** Stands for some of the totals, so that a lane seldom needs to look into them. */
-  private static final class Edition {
-    /** Is replaced after each change of one of those totals. */
-    volatile Object latest = new Object();
-  }
-
-  /** Stands for the totals on which the elastic shares depend. */
-  private final Edition ofShares = new Edition();
-
-  /** The others are spread by their keys, since what edits reserve changes in nearly every turn. */
-  private final List<Edition> ofOthers = Stream.generate(Edition::new).limit(EDITIONS).toList();
+  /** Is replaced after each change of the totals, so that a lane seldom needs to look into them. */
+  private volatile Object edition = new Object();
 
   private record Scale(Object edition, double value) {}
 
@@ -111,7 +99,7 @@ public final class ServerHeap {
 
   /** The gateway asks several times for each edit. */
   private double elasticScale() {
-    Object latest = ofShares.latest;
+    Object latest = edition;
     Scale known = scale;
     if (known.edition != latest) {
       double left = leftByBoards() - published(COPIES);
@@ -188,7 +176,6 @@ public final class ServerHeap {
   public final class Count {
     private final Object key;
     private final long step;
-    private final Edition edition;
     private long own;
     private long unpublished;
     private @Nullable Object knownEdition;
@@ -197,10 +184,6 @@ public final class ServerHeap {
     private Count(Object key, long step) {
       this.key = key;
       this.step = step;
-      this.edition =
-          key instanceof HeapShare || key.equals(COPIES)
-              ? ofShares
-              : ofOthers.get(Math.floorMod(key.hashCode(), EDITIONS));
     }
 
     public void add(long change) {
@@ -209,7 +192,7 @@ public final class ServerHeap {
       if (unpublished != 0 && (own == 0 || Math.abs(unpublished) > step)) {
         totals.merge(key, unpublished, (old, more) -> old + more == 0 ? null : old + more);
         unpublished = 0;
-        edition.latest = new Object();
+        edition = new Object();
       }
     }
 
@@ -218,7 +201,7 @@ public final class ServerHeap {
     }
 
     public long total() {
-      Object latest = edition.latest;
+      Object latest = edition;
       if (knownEdition != latest) {
         knownEdition = latest;
         knownTotal = published(key);
