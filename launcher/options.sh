@@ -80,6 +80,9 @@ add_server_options() {
     -XX:+PerfDisableSharedMem                        # or a stalled disk could stall a collection
     -Dio.netty.leakDetection.level=disabled)
   # A failover takes paths that throw compiled code away, and smaller methods come back sooner.
+  # The JVM's own limits (325, 2500 and 15) save about a tenth of the lanes' user time, but double the
+  # compiling and slow the first seconds of load. Give them in TESSERA_JAVA_OPTS only to a trained
+  # server with cores to spare. See journal/experiments/last-trims.md.
   options+=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9)
   if ((cores == 1)) && [[ $OSTYPE == linux* ]]; then
     # The serial collector stops the server to grow the heap.

@@ -28,6 +28,7 @@
 - [Making the load generator cheaper](generator-speed.md)
 - [A saturated server keeps its goodput](goodput.md)
 - [Checkpoints of a large directory](large-checkpoints.md)
+- [The last trims of an edit's cost, and the JVM's options once more](last-trims.md)
 - [Moves when boards are late, or links are broken](late-boards.md)
 - [Lean planners in the load generator](lean-planners.md)
 - [A limit to measure against](limit-program.md)
