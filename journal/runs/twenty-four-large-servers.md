@@ -48,3 +48,7 @@ No answer was wrong, every edit was applied, and the recorder found no broken pr
 
 **After a minute, only a third of the boards had their stand-ins.** The 16 servers took about 24 a second in all. The directory gives a stand-in to the emptiest server of a zone, and waits while that one has 32 replicas arriving. A slow server's stand-ins are sent elsewhere only after 5 s, so it stays the emptiest, and every board waited for its turn there.
 A server that has no turn free now comes after the others of its zone. In `StandInPlannerTest`, with one of 24 servers stuck, 32 of 4,000 boards are then left without a spare member, against 1,894 before.
+
+## The third run
+
+**The question, written before the run.** With that change, does every board have its stand-in within a minute, and so ride out the second loss of power? The load and the faults are those of the second run.
