@@ -19,7 +19,24 @@ Its account of the flush agrees with the code: an edit is confirmed once a major
 | An operation of the berth plan | The module, and a new format, but no class | `Op`, `Parser`, `Draft`, `EditFootprint`, and the TypeScript model | No answer. The page on formats had no row for an app either. |
 | The quorum after a restart | `QuorumRule`, after the model | The same | Right. |
 
-The architecture now has [a table of these](../../ARCHITECTURE.md#where-a-change-belongs), and the two misleading sentences are mended. That table was written from the answers, so it proves nothing about other changes, and no second stranger has tried it.
+The architecture now has [a table of these](../../ARCHITECTURE.md#where-a-change-belongs), and the two misleading sentences are mended. That table was written from the answers, so it proves nothing about other changes.
+
+## A second stranger
+
+Another model read the manual at `866714a6`, and wrote down its answers before it opened the code. It ran nothing. It explained the flush rightly, but **named the right class for only three of eight other changes**, none of which was in that table.
+
+| Change | Its answer | The code |
+| --- | --- | --- |
+| When the token moves | `TokenPolicy` | Right, though `SequencerBalancer` decides for a busy group. |
+| Which member gets a forwarded edit first | `RequestForwarder`, a guess | Right |
+| How a repeated edit is recognized | `DedupTable` | Right |
+| When segments are freed | `CheckpointInterval` | `SegmentReclaimer` and `LogLength`. "Checkpoints free old segments" misled it. |
+| How the boards of a move vote | `CommitCoordinator` | `TimestampQueue`, which the page named only for applying. The coordinator collects the votes. |
+| When a datagram is sent again | Only the package | `LossDetector` |
+| A new HTTP route | Only the package | `HttpRoutes`, `RequestKind` and `openapi.json` |
+| When the Java client leaves a server | Only the module | `ServerLink` and `ServerHealth` |
+
+It had seen the names `LossDetector` and `SegmentReclaimer` outside the manual, and did not count them. The architecture now names all these classes. It also no longer says that a busy token always goes to the least loaded member, or that a voter is in doubt after 2 s even under load. Nobody has tried the mended page.
 
 ## The manual's length
 
