@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
+import tessera.api.Request;
 import tessera.api.ServerHeap;
 import tessera.base.CopyRoom;
 import tessera.base.Counter;
@@ -52,6 +53,9 @@ final class RpcStreams {
   private static final int SOFT_LIMIT_BYTES = 6 << 20;
 
   private static final int SHARE_BYTES = 64 << 10;
+
+  /** Only small edits get this much more, or one user's large ones would shut them out. */
+  private static final int RESERVE_BYTES = 1 << 20;
 
   /**
    * The hard limit for {@link #offer}. It leaves room for the largest board on top of the soft
@@ -114,7 +118,7 @@ final class RpcStreams {
   RpcStream.@Nullable QueuedMessage offer(ServerId peer, int stream, RpcMessage message) {
     RpcStream rpcStream = streamTo(peer, stream);
     long queued = queuedBytes.value();
-    if (!rpcStream.hasRoom()
+    if (!(rpcStream.hasRoom() || mayUseReserve(rpcStream, message))
         || (queued >= links.partOf(SOFT_LIMIT_BYTES)
             && stream != CALLS
             && rpcStream.queuedBytes() >= SHARE_BYTES)) {
@@ -146,6 +150,13 @@ final class RpcStreams {
     }
     room.release();
     return null;
+  }
+
+  private static boolean mayUseReserve(RpcStream stream, RpcMessage message) {
+    return stream.queuedBytes() < RpcStream.MAX_QUEUED_BYTES + RESERVE_BYTES
+        && message instanceof RpcMessage.Call call
+        && call.request() instanceof Request.Edit edit
+        && edit.opsBytes() <= ParsingPacer.SMALL_BYTES;
   }
 
   /**

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.Reply;
+import tessera.api.Request;
 import tessera.api.ServerHeap;
 import tessera.app.StateHash;
 import tessera.base.CopyRoom;
@@ -21,6 +22,7 @@ import tessera.base.Counter;
 import tessera.base.Encoder;
 import tessera.base.Member;
 import tessera.base.ServerId;
+import tessera.group.api.GroupId;
 import tessera.link.TestNetwork;
 import tessera.link.TestServer;
 
@@ -43,6 +45,24 @@ class RpcStreamsTest {
     while (offer(peer, stream, bytes)) {
       // Nothing is ever flushed.
     }
+  }
+
+  private boolean offerEdit(int bytes) {
+    var part = new Request.Part("north", new byte[bytes], 0, null, Request.Part.ANY_SEQ);
+    var edit = new Request.Edit("ines", "tab", 1, 1, 0, List.of(part));
+    var call = new RpcMessage.Call(1, 0, 0, new GroupId(1), edit);
+    return rpcStreams.offer(new ServerId("b"), RpcStreams.CALLS, call) != null;
+  }
+
+  @Test
+  void aQueueThatIsFullOfLargeEditsStillTakesSomeSmallOnes() {
+    while (offerEdit(240_000)) {
+      // Nothing is ever flushed.
+    }
+
+    long taken = Stream.generate(() -> offerEdit(1_000)).takeWhile(it -> it).count();
+
+    assertThat(taken).isBetween(500L, 1_100L);
   }
 
   @Test
