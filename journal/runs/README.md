@@ -11,6 +11,7 @@
 - [Recovering the directory, checked on real servers](directory-recovery-on-real-servers.md)
 - [The checks of the promises up to `b7cd8d86`](earlier-checks.md)
 - [Measurements of earlier versions](earlier-measurements.md)
+- [The reproductions of earlier bugs, again](earlier-reproductions-again.md)
 - [800 servers under faults](eight-hundred-servers-under-faults.md)
 - [Measuring each kind of fault on real processes under load](failures-of-scale.md)
 - [Figures of the manual for commits before the front log](figures-before-the-front-log.md)
