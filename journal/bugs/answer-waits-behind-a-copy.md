@@ -33,6 +33,8 @@ A trace of the datagrams showed why. The answer came from one peer and the page 
 
 The second and third were measured only together. With them the slowest of 2,800 answers at the copy's start took 627 ms. But 3 of 126 later reads then failed. It turned out that the test of those had mostly asked for an edit that the replica had itself, and that a forwarded one passed only by chance. With the fourth change, 120 forwarded reads took at most 348 ms (`itDoesSoForAnEditThatItCopiesLate`).
 
+Without the small first pages, 2 of 1,200 answers at the start still failed. With them, pages followed each other while another member was still sending the newcomer its view, and two neighbours then found it behind: `AllClearTest.theRemovalOfADeadServerIsUnderWayUntilItsHistoryIsRebuilt` failed on 2 of 34 seeds. A slow first page is now followed by a rest of its own length, and that test passed on 40.
+
 A first version let any stream's new frames into those datagrams. On a path that drops nine in ten, the large transfer then added frames faster than it repaired them, so it is now passed over.
 
 ## What is left

@@ -114,6 +114,12 @@ public final class HistoryCopier {
   /** After a round that takes longer, fewer pages are asked for. More would only queue. */
   private static final long ROUND_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * A small first page that takes longer is followed by a rest. On a narrow path, the other members
+   * may still be sending the view that has brought this replica in.
+   */
+  private static final long QUICK_NANOS = MILLISECONDS.toNanos(50);
+
   /** This is long, so that a slow link is not asked twice. A failed peer ends the wait sooner. */
   static final long PAGE_NANOS = MINUTES.toNanos(2);
 
@@ -601,10 +607,15 @@ public final class HistoryCopier {
 
       private void onPageOver() {
         if (--awaited == 0 && isCurrent()) {
-          if (clock.nanos() - beganNanos > ROUND_NANOS) {
+          long tookNanos = clock.nanos() - beganNanos;
+          if (tookNanos > ROUND_NANOS) {
             pagesAtOnce = Math.max(1, pagesAtOnce / 4);
           }
-          ending.run();
+          if (fetchedBytes > 0 && firstPageEdits < FIRST_PAGE_EDITS && tookNanos > QUICK_NANOS) {
+            clock.timer(ending).setAfter(Math.min(tookNanos, ROUND_NANOS));
+          } else {
+            ending.run();
+          }
         }
       }
 
