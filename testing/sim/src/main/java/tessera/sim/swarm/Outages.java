@@ -7,6 +7,7 @@ import static tessera.sim.world.EventQueue.SECONDS;
 import java.time.Duration;
 import java.util.List;
 import tessera.base.ServerId;
+import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.SimulatedServer;
 
@@ -17,6 +18,8 @@ final class Outages {
 
   /** The longest that a server which has flapped waits for its places. */
   private static final Duration LONGEST_RETURN = Duration.ofSeconds(125);
+
+  private static final int MAX_LATE_MOVES = 10;
 
   private Outages() {}
 
@@ -35,10 +38,20 @@ final class Outages {
     }
   }
 
+  private static List<Long> epochsOf(SimulatedFleet fleet) {
+    return fleet.boards().stream().map(SimulatedBoard::epoch).toList();
+  }
+
   /** Checks a fleet that has settled. A server with an excerpt hears of a board a little later. */
   static void checkNothingIsLeft(SimulatedFleet fleet) {
+    List<Long> epochs = epochsOf(fleet);
     fleet.runFor(Duration.ofSeconds(2));
     require(!hasStandIns(fleet), "stand-ins leave once all servers are back", "some are left");
+    // The fleet may have moved a board meanwhile, whose leaver is due the same two seconds.
+    for (int left = MAX_LATE_MOVES; left > 0 && !epochs.equals(epochsOf(fleet)); left--) {
+      epochs = epochsOf(fleet);
+      fleet.runFor(Duration.ofSeconds(2));
+    }
     for (SimulatedServer server : fleet.servers()) {
       require(
           server.metric("parked_histories") == 0,
