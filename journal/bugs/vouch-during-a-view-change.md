@@ -36,3 +36,4 @@ That also ends a second wait. If only the vouched server had heard the proposal 
 ## Cost
 
 The command takes 50 ms longer, or half a second if its board goes on waiting. A view change that lasts longer than that still needs a second command.
+With a timeout under two seconds, the command can now answer that its outcome is unknown although the order was taken.
