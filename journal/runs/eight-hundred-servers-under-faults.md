@@ -72,3 +72,33 @@ One machine of eight cores ran 16 consumers, and then the other reads.
 
 **The question, written before the run.** Do the stand-ins of a lost zone come within 90 s, now that they [no longer queue for a slow server](twenty-four-large-servers.md#the-second-run), and do boards that need a limping server still wait for a minute? Does `status` answer meanwhile, and do consumers on four machines keep up with the feed?
 99 servers had neither the queue nor those waits, so only the full size can tell.
+
+**Every edit was applied this time, and every fault but one cost less. The stand-ins met their limit, but single boards still waited half a minute, and the feed fell further behind.**
+This is one run of `e0e791ac`, with the same machines and load. The hypervisor withheld 10% of the median machine's time and 56% of the worst one's, which is more than in the first run. No answer was wrong, all 20,000 boards matched at the end, and the recorder's 18,692 confirmed edits broke no promise of safety.
+
+| phase | limit | result | first run | p50; p99 of quiet boards, ms |
+| --- | --- | --- | --- | ---: |
+| calm | a p99 of 100 ms | met for quiet boards; busy ones had 118 ms, and moves 225 | the same | 12; 85 |
+| one machine, with two servers, loses power | 1 s | **1.7 s**; the calm had 1.8 s | 1.7 s | 11; 90 |
+| a zone is cut off: the first 12 s | 6 s | 5.0 s | 4.4 s | 16; 373 |
+| its 15,500 stand-ins are placed | 90 s | under 80 s | 100 s | |
+| the longest wait meanwhile | 6 s | **31 s** | 60 s | 15; 154 |
+| the zone returns | | 8.3 s | 16 s | 18; 206 |
+| all lose power: the backlog is gone after | 120 s | 105 s | 157 s | 25; 34,312 |
+| edits that were never applied | | none | 80,490 | |
+
+The 105 s count from the command to start, and end when the last edit that had waited over 2 s was confirmed. The report's own figure is 203 s, because it counts every wait over 1 s, which the calm has too. The three servers that we looked at began to serve after 7 to 23 s.
+By the logs, 1,814 of 88,300 replicas were still catching up after 60 s, and 36 had no majority. That does not show whether 99% of the boards worked. Edits that were due in the next 20 s had a p99 of 3.3 s.
+Nothing was changed for this fault, except that [a late member proposes fewer views](../decisions/a-needed-member-that-limps.md). One run on other machines cannot say whether that is the cause.
+
+`tessera status` answered all four times, during the cut and after the loss of power. It listed up to 75 running servers as silent, since they had not answered its survey in time.
+
+| readers | limit | result |
+| --- | --- | --- |
+| the feed, with 32 consumers on four machines | It keeps up, within 2 s. | **67,000 of 150,000 edits a second** |
+| edits' p99 beside the feed | a fifth over the calm's 85 ms | 83 ms |
+| a past state, p50; p99 | 100 ms | **187; 561 ms** |
+| a page of the list | 200 ms | 28; **699 ms** |
+| a search | 1.5 s | 1.4; **4.2 s** |
+
+So the consumers' machine was not the feed's limit. Each consumer got a page every two seconds, with about 4,500 edits, where a page may hold 10,000. The 50 s include the time in which they read all 20,000 boards' states, which come first. We did not trace why a page takes so long, and the [changes that helped in the simulator](readers-under-load.md) showed no gain here.
