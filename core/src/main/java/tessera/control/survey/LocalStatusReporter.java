@@ -26,6 +26,7 @@ import tessera.board.BoardTable;
 import tessera.board.HistoryCopier;
 import tessera.board.UnsureEditLister;
 import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.LocalAssignments;
@@ -122,8 +123,13 @@ public final class LocalStatusReporter {
   private boolean isClosed() {
     return mirror.directory().isBeingEmptied(self)
         && auditCopies.get().arePassedOn()
-        && boards.parkedHistories().groups().stream()
-            .allMatch(group -> mirror.directory().boardOf(group) == null);
+        && boards.parkedHistories().groups().stream().allMatch(this::hasNoBoard);
+  }
+
+  /** An excerpt lacks a board that this server has left, until the server has asked for it. */
+  private boolean hasNoBoard(GroupId group) {
+    Directory directory = mirror.directory();
+    return directory.isWhole() ? directory.boardOf(group) == null : directory.isOrphan(group);
   }
 
   private List<Report.Replica> troubled() {

@@ -95,6 +95,21 @@ class FormerMemberHistoryTest extends FleetScenario {
   }
 
   @Test
+  void aServerWithOnlyAnExcerptIsNotClearedBeforeItHasHeardOfTheBoard() {
+    SimulatedBoard board =
+        beginWithAMemberDown(SEVEN.withSeeds(1).with(FleetSettings.DEFAULT.withKeepers(1)));
+    remove(board);
+    loseTheOthersFiles(board);
+    await(() -> !requireNonNull(status(A).lostHistory()).isEmpty());
+
+    fleet.restart(former);
+
+    await(() -> requireNonNull(status(A).cleared()).contains(former));
+    assertThat(parked()).isZero();
+    assertItIsGivenBack(board);
+  }
+
+  @Test
   void aGapThatItCannotFillDoesNotKeepItsHistory() {
     SimulatedBoard board = beginWithAMemberDown(SEVEN);
     remove(board);
