@@ -62,7 +62,7 @@ final class Run {
   private static final double HOPELESS_SECONDS = 0.5;
 
   /** Until then the generator's compiler may use all its cores, since one would be too few. */
-  private static final int SETTLING_SECONDS = 3;
+  private static final int SETTLING_SECONDS = 6;
 
   private static final int MODEST_SUBJECTS = 4;
   private static final long DRAIN_POLL_MILLIS = 100;

@@ -14,6 +14,9 @@ public final class CoreAllocation {
   /** With only so many cores, a server needs shared ones for all threads but its lanes. */
   private static final int BUSY_THREADS = 2;
 
+  /** A thread may have ended by its turn. */
+  private static final String PIN_EACH = "for id; do taskset -pc $0 $id 2>&1 || true; done";
+
   private static final Path STATUS = Path.of("/proc/self/status");
 
   private final List<String> cores;
@@ -76,15 +79,22 @@ public final class CoreAllocation {
     taskset("-apc", generatorCores, "" + ProcessHandle.current().pid());
   }
 
-  /** Gives each of the generator's threads of this kind a core, if one remains for the others. */
+  /**
+   * Gives each of the generator's threads of this kind a core, if one remains for the others. They
+   * may be at work, so they never share a core meanwhile.
+   */
   void pinGeneratorThreads(String kind) throws IOException, InterruptedException {
     List<Path> threads = ProcessMeter.ownThreads(kind);
     if (threads.size() < generatorCores.size()) {
-      List<String> rest = generatorCores.subList(threads.size(), generatorCores.size());
-      taskset("-apc", rest, "" + ProcessHandle.current().pid());
       for (int i = 0; i < threads.size(); i++) {
         taskset("-pc", generatorCores.subList(i, i + 1), threads.get(i).getFileName().toString());
       }
+      String rest = String.join(",", generatorCores.subList(threads.size(), generatorCores.size()));
+      var command = new ArrayList<>(List.of("sh", "-c", PIN_EACH, rest));
+      ProcessMeter.ownThreads("").stream()
+          .filter(thread -> !threads.contains(thread))
+          .forEach(thread -> command.add(thread.getFileName().toString()));
+      Launcher.output(new ProcessBuilder(command));
     }
   }
 
