@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -14,6 +15,7 @@ import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.PastRequest;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.control.fleet.FleetSettings;
@@ -119,7 +121,13 @@ class FormerMemberHistoryTest extends FleetScenario {
     fleet.restart(former);
 
     assertItIsGivenBack(board);
-    assertThat(status(A).lostHistory()).isNotEmpty().allMatch(gap -> gap.firstSeq() > EDITS);
+    // The members may have been asking the former one for the rest just as it crashed.
+    Report.Fleet status = status(A);
+    for (int polls = 0; polls < 20 && !requireNonNull(status.copying()).isEmpty(); polls++) {
+      fleet.runFor(ofMillis(100));
+      status = status(A);
+    }
+    assertThat(status.lostHistory()).isNotEmpty().allMatch(gap -> gap.firstSeq() == EDITS + 1);
   }
 
   @Test
