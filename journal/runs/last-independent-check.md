@@ -47,6 +47,18 @@ So they had noticed the cut, and lacked processor time. The answer is true, sinc
 [Parked histories](../decisions/parked-histories.md) held in five tries of five, on six servers with two lanes, at `ac4102a8`. One member of three boards was dead or paused, and was removed or replaced. The others then lost all their history files, so that first edits were 410. One board was deleted.
 The member returned under load, amid six faults: kills of it, of another member or of all, cuts, pauses, a wipe, or an undrain with a resize. It was wiped as soon as `status` or `ok-to-stop` allowed. Every edit was then in the history at its `seq`, and sampled past states had their hashes.
 
+## A reading of the last changes
+
+A reader who wrote none of them went through the changes to view changes, retransmission, disk room, kept copies, recovery, stand-ins and parked histories between `3c4678c0` and `0b868f37`. No mixed cluster was run.
+
+- **A server was cleared for wiping with a board's last history.** It was no keeper, and took a board that its excerpt lacked for one that is gone. `FormerMemberHistoryTest.aServerWithOnlyAnExcerptIsNotClearedBeforeItHasHeardOfTheBoard` failed on four seeds of four before the fix. Such a server now stays uncleared if a recovered directory has forgotten the board for good.
+- **`AwaitServers` replaces the whole list,** so one that was made just before an `AwaitStrangers` drops the stranger. `866714a6` closed only the opposite race. This is older than these changes, was not reproduced, and is in the known issues.
+- **Format 12 replays as before.** The new choice of stand-ins needs absences, which only format 13 sends, and the new rule for `AwaitServers` is behind the gate.
+- **Until an upgrade is finalized,** every neighbour seems idle and unharmed, so 12% of stolen time is enough to shed. About a quarter of the servers can do so at once. We did not measure the cost.
+- **`AllClearTest.aServerThatReturnsEmptyAfterARepair…` failed on seeds 1 and 3** before `0b868f37`, with two whole copies. The returned server did have the third. Its mirror did not list it on the roster yet, so the test's read did not reach its replica. Another change of timing can bring that false alarm back.
+- **`FormerMemberHistoryTest.aGapThatItCannotFill…` was wrong on seed 3.** It crashed the former member while the others were asking it for the rest, and expected the gap in the next `status`, which rightly listed them as copying. It now gives them 20 more polls, and also requires the gap's first `seq`.
+- `53d181ad` lets a random run wait up to ten more times 2 s for parked histories to go, but only while rosters change. A history that stays is still found.
+
 ## Leads, and what was left out
 
 - A server that only lacks processor time asks for rations too, in one case after 6 datagrams in 340 ms. Fewer datagrams cannot help it, and may lengthen its recovery. We did not measure that.
