@@ -10,7 +10,7 @@ While the log evacuates its oldest segment, it asked every owner to move, whatev
 
 ## Fix
 
-If the log cannot afford a ledger's checkpoint, it moves the frames itself. It asks the owner only if that has a plan for a full disk, or if a frame cannot be read. Making the two owners ask would have left the trap for the next one.
+If the log cannot afford a ledger's checkpoint, it moves the frames itself. It asks the owner only if that has a plan for a full disk, or if a frame cannot be read. It also asks one that is writing pieces, which a list of the frames discards: we missed that at first, and `LogModelTest` found it. Making the two owners ask would have left the trap for the next one.
 
 ## Test
 

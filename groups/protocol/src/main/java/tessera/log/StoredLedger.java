@@ -466,10 +466,11 @@ final class StoredLedger implements Ledger {
 
   /**
    * Works like {@link #moveForward}, when a checkpoint would take the last of a full disk's
-   * reserve. An owner that has no plan for a full disk is asked only if frames cannot be read.
+   * reserve. An owner that has no plan for a full disk is asked only if frames cannot be read. One
+   * that is writing pieces is asked too, since a list of the frames would discard them.
    */
   void moveWithoutRoom() {
-    boolean hasPlan = shrinker != null || isDivisible;
+    boolean hasPlan = shrinker != null || isDivisible || hasOwnersPieces;
     if (hasPlan || hasFailedToMove || checkpointer == null || !needsCheckpointToMove()) {
       moveForward();
     } else {
