@@ -72,6 +72,4 @@ The narrow server shed its work after 2.1 s, and every board but one was prompt 
 We suspect a chain of moves that each took a second or more, since a client's moves go one at a time, but the logs do not prove it.
 We added the scene `narrow` to `simulate starved`. With 27 servers at this load, four seeds had longest waits of 2.7 to 3.8 s, all within the first 6 s, and none over 50 ms after that. So the simulator shows the slow onset, but not the board that stayed slow. It drops what exceeds the rate, where the real link may have queued it.
 
-## The fourth run
-
-**The question, written before the run.** Links now resend by stream, and view changes wait for [a needed member that limps](../decisions/a-needed-member-that-limps.md). Both were tried only in the simulator. What do they do to the narrow link and the lost zone on real kernels? The load and the faults are those of the third run.
+A fourth run, to try the later changes to links and view changes, was planned but not made.

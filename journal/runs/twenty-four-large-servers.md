@@ -52,3 +52,18 @@ A server that has no turn free now comes after the others of its zone. In `Stand
 ## The third run
 
 **The question, written before the run.** With that change, does every board have its stand-in within a minute, and so ride out the second loss of power? The load and the faults are those of the second run.
+
+**The stand-ins came six times as fast, but a handful of boards still waited for the zone.** This is one run of `4d617fe8`. The hypervisor withheld 20% of the median machine's time, and 43% of the worst one's. No answer was wrong, every edit was applied, and the recorder found no broken promise.
+
+| phase | limit | longest wait | second run | p50; p99 of quiet boards, ms |
+| --- | ---: | ---: | ---: | ---: |
+| calm | a p99 of 25 ms | 3.2 s | 5.5 s | 28; **163** |
+| one server loses power, silently | 1 s | **2.5 s** | 4.6 s | 31; 225 |
+| it returns | | 2.1 s | 3.0 s | 32; 173 |
+| one server's link is cut to 5 Mbit/s for 15 s | 3 s | **14 s** | 7.8 s | 30; 173 |
+| a zone is cut off, and gets stand-ins | 5 s | 2.2 s | 8.8 s | 38; 321 |
+| another server loses power, 60 s after the cut | no operator | **35 s, until the zone returned** | 42 s | 29; 154 |
+| all servers lose power | 60 s | 39 s | 39 s | 30; 19,568 |
+
+About 6,000 stand-ins were placed in 45 s, and the last ones were still arriving at the second loss of power. Afterwards 22 replicas had no majority, against about 1,000 in the second run. Their boards would have needed an operator if the zone had stayed away.
+The narrow link held up some edits for nearly the whole fault, as it did [among 99 servers](ninety-nine-servers.md#the-third-run). That has not been traced. The machines differ from run to run, so only the stand-ins' rate can be credited to the change.
