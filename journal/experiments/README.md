@@ -24,6 +24,7 @@
 - [A busy token that moved behind a slow link](distant-token-taker.md)
 - [Letting each message of a stable view visit only what it needs](fewer-visits.md)
 - [Reducing the network traffic of a failover](flush-bytes.md)
+- [Why nine servers had become slower, and what did not help](gaps-beside-a-merge.md)
 - [What the gateway costs an edit](gateway-path.md)
 - [Making the load generator cheaper](generator-speed.md)
 - [A saturated server keeps its goodput](goodput.md)
