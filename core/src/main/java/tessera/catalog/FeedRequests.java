@@ -193,8 +193,7 @@ final class FeedRequests {
       cursor = page.cursor();
       long leftNanos = deadlineNanos - clock.nanos();
       // A keeper that is cut off from the directory may never have heard of a new board.
-      boolean isJustified =
-          heads.isFresh() && (heads.hasAllNames() || !page.unavailable().isEmpty());
+      boolean isJustified = heads.isFresh() && heads.hasAllNames();
       lastEmpty = isJustified ? page : lastEmpty;
       if (!page.events().isEmpty() || (isJustified && clock.nanos() >= waitEndNanos)) {
         finish(page);

@@ -106,6 +106,24 @@ class FeedTest extends FleetScenario {
   }
 
   @Test
+  void aServerThatIsCutOffGivesNoEmptyPageThatHidesANewBoard() {
+    begin(1, 7);
+    fleet.createBoard("north", D, E, F);
+    drain();
+    fleet.network().partition(List.of(G));
+    fleet.createBoard("south", A, B, C);
+    fleet.runFor(Duration.ofSeconds(5));
+
+    Submission once = fleet.planner("ines").withAttempts(1).send(consumer.nextRequest(0), G);
+    fleet.runUntil(once::isAnswered);
+
+    assertThat(once.lastAnswer()).isInstanceOf(Answer.Refused.class);
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(drain()).containsExactly("south CREATED 0");
+  }
+
+  @Test
   void aWrittenOffBoardIsUnavailableAndNotPurged() {
     begin(1, 7, 1);
     fleet.createBoard("north", D, E, F);
