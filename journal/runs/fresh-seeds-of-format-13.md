@@ -9,6 +9,7 @@ A seed costs 0.6 s of one core once the JVM is warm, and the profile has no hot 
 | `34235b83`, before its last rebase | 2,702 from 510005001 | 946 from 10510000001 | 1 |
 | `f21a8e63`, before its last rebase | 1,992 from 510010001 | 691 from 10510010001 | 1 |
 | `866714a6` | 9,321 from 510020001 and 510200001 | 1,152 from 10510020001 | 1 |
+| `f5de4b96` | 6,079 from 520000001 | | 0 |
 
 ## The seeds that failed
 

@@ -1,6 +1,6 @@
 # The last independent check, with the additions to the API
 
-**No confirmed edit was lost, and no state was wrong.** One wrong answer was found and fixed. The tester wrote none of the product.
+**No confirmed edit was lost, and no state was wrong.** Two wrong answers were found and fixed. The tester wrote none of the product.
 The machine had 32 cores and a load of 100 to 250, so **this check says nothing about times,** and six of the eleven runs of the torture failed on limits of time.
 
 ## What had no recorded check
@@ -58,6 +58,11 @@ A reader who wrote none of them went through the changes to view changes, retran
 - **`AllClearTest.aServerThatReturnsEmptyAfterARepair…` failed on seeds 1 and 3** before `0b868f37`, with two whole copies. The returned server did have the third. Its mirror did not list it on the roster yet, so the test's read did not reach its replica. Another change of timing can bring that false alarm back.
 - **`FormerMemberHistoryTest.aGapThatItCannotFill…` was wrong on seed 3.** It crashed the former member while the others were asking it for the rest, and expected the gap in the next `status`, which rightly listed them as copying. It now gives them 20 more polls, and also requires the gap's first `seq`.
 - `53d181ad` lets a random run wait up to ten more times 2 s for parked histories to go, but only while rosters change. A history that stays is still found.
+
+## The check again, after the last fixes
+
+`additions` broke FEED on `f5de4b96`, with seed 48001. Two servers that were cut off gave empty pages that neither had a new board nor called it unavailable. No consumer would have missed an event, but an empty page promises that there is none.
+The feed had excused a keeper that could not ask the directory, as soon as any board was unavailable. It now refuses, like the listing, and `FeedTest` has the case. With that fix, in `baa0bf30`, the same command passed, and so did `additions` with seed 48003.
 
 ## Leads, and what was left out
 
