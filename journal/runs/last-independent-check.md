@@ -64,6 +64,13 @@ A reader who wrote none of them went through the changes to view changes, retran
 `additions` broke FEED on `f5de4b96`, with seed 48001. Two servers that were cut off gave empty pages that neither had a new board nor called it unavailable. No consumer would have missed an event, but an empty page promises that there is none.
 The feed had excused a keeper that could not ask the directory, as soon as any board was unavailable. It now refuses, like the listing, and `FeedTest` has the case. With that fix, in `baa0bf30`, the same command passed, and so did `additions` with seed 48003.
 
+A whole round of 43 episodes on `f5de4b96`, with seed 48002, had 985,495 confirmations and **failed**. No edit was lost, and no state was wrong. The machine's load was about 130, and the recorder was late for 155 s of 1,389.
+
+- FEED broke once, by the bug above.
+- **ROSTERS broke on four pinned boards, and this is not fixed.** A drain had given them s6 in place of the pinned s2. Then s6 was cut off for 23 s, and s1 was paused as it returned. They ended with s2 and s6, and without the pinned s1. By our reading, s2 had been added in place of s6, that move was cancelled, and `RosterBuilder.trim` dropped the member that was down without regard to pins. We did not reproduce it.
+- STATUS broke once. A server refused it as `catching_up`, since it was still reading its log 6 s after its start.
+- REFUSAL_TIME was missed by one edit, which got `unknown` after 123 ms. CALM_DRAIN was missed 12 times; the four that the report shows were moves that were aborted after 2 s. Neither was traced.
+
 ## Leads, and what was left out
 
 - A server that only lacks processor time asks for rations too, in one case after 6 datagrams in 340 ms. Fewer datagrams cannot help it, and may lengthen its recovery. We did not measure that.
