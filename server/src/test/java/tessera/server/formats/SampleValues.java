@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import tessera.api.EditId;
+import tessera.api.Request;
+import tessera.board.machine.BoardMessage;
 import tessera.board.machine.Timestamps;
 
 /** Makes up a value of any record, with something different in each field. */
@@ -62,6 +64,9 @@ final class SampleValues {
     var values = new Object[fields.length];
     for (int i = 0; i < fields.length; i++) {
       values[i] = make(fields[i].getGenericType(), depth + 1);
+      if (kind == BoardMessage.Edit.class && depth > 0 && fields[i].getName().equals("ifSeq")) {
+        values[i] = Request.Part.ANY_SEQ; // The part of a multi-board edit cannot have this guard.
+      }
     }
     Constructor<?> constructor =
         kind.getDeclaredConstructor(
