@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  */
 public final class Formats {
   /** The first change after a release raises this. */
-  private static final int NEWEST = 13;
+  private static final int NEWEST = 14;
 
   /** The oldest and the newest format that this build can read. */
   public static final Range DISK = new Range(6, NEWEST);

@@ -302,7 +302,7 @@ class EraIdsTest {
 
   @Test
   void aClusterThatIsNotFinalizedTakesErasAndIssuesNone() {
-    fleet = SimulatedFleet.ofRelease(1, LAYOUT);
+    fleet = SimulatedFleet.ofFormat12(1, LAYOUT);
     fleet.createBoard("north", D, E, F);
     var first = new EraMark(EraId.FIRST, 0);
 

@@ -254,7 +254,7 @@ final class LiveUpgradeTest extends FleetScenario {
 
   @Test
   void aServerThatHasNotHeardOfTheFormatDoesNotTellABackupThatThereAreNoLabels() {
-    fleet = SimulatedFleet.ofRelease(1, FleetLayout.of(4));
+    fleet = SimulatedFleet.ofFormat12(1, FleetLayout.of(4));
     fleet.createBoard("north", A, B, C);
     install(THIS, A, B, C, D);
     assertThat(ask(new BackupRequest.Trace("north"), D)).isEqualTo(Report.Provenance.UNKNOWN);

@@ -385,7 +385,7 @@ class StandInTest extends FleetScenario {
 
   @Test
   void noStandInIsTakenBeforeAnUpgradeIsFinalized() {
-    fleet = SimulatedFleet.ofRelease(14, layout(6));
+    fleet = SimulatedFleet.ofFormat12(14, layout(6));
     makeBoardsOf(3);
     fleet.crash(memberOtherThan(A));
     fleet.runFor(HALF_A_MINUTE);

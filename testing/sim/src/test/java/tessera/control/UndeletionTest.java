@@ -234,7 +234,7 @@ class UndeletionTest extends FleetScenario {
 
   @Test
   void nothingIsDeletedOrLabelledUntilTheUpgradeIsFinalized() {
-    fleet = SimulatedFleet.ofRelease(1, FleetLayout.of(3));
+    fleet = SimulatedFleet.ofFormat12(1, FleetLayout.of(3));
     fleet.foundCluster();
     var board = fleet.createBoard("north", A, B, C);
 

@@ -54,7 +54,7 @@ abstract class GroupScenario {
 
   /** Works like {@link #begin}, in the format of the latest release. */
   void beginOnRelease(FleetLayout layout) {
-    begin(SimulatedFleet.ofRelease(SEED, layout), layout);
+    begin(SimulatedFleet.ofFormat12(SEED, layout), layout);
   }
 
   private void begin(SimulatedFleet started, FleetLayout layout) {

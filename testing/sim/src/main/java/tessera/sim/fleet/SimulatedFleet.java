@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
+import tessera.base.Build;
 import tessera.base.ServerId;
 import tessera.sim.check.Promises;
 import tessera.sim.check.ReferenceHistory;
@@ -80,9 +81,17 @@ public final class SimulatedFleet {
 
   /** Starts a fleet in the latest release's format, which the newer build can be installed on. */
   public static SimulatedFleet ofRelease(long seed, FleetLayout layout) {
+    return of(SimulatedBuilds.RELEASED, seed, layout);
+  }
 
+  /** Likewise, in the format before that. */
+  public static SimulatedFleet ofFormat12(long seed, FleetLayout layout) {
+    return of(SimulatedBuilds.FORMAT_12, seed, layout);
+  }
+
+  private static SimulatedFleet of(Build earlier, long seed, FleetLayout layout) {
     World world = worldOf(seed);
-    world.builds().startFrom(SimulatedBuilds.RELEASED);
+    world.builds().startFrom(earlier);
     return new SimulatedFleet(world, layout);
   }
 

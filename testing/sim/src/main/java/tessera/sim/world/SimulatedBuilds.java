@@ -16,7 +16,10 @@ public final class SimulatedBuilds {
   public static final Build NEXT = new Build("next", THIS.format() + 1);
 
   /** This code, limited to the format of the latest release. */
-  public static final Build RELEASED = new Build("released", 12);
+  public static final Build RELEASED = new Build("released", 13);
+
+  /** This code, limited to the oldest format that it can write. */
+  public static final Build FORMAT_12 = new Build("earlier", 12);
 
   private Build older = THIS;
   private Build newer = NEXT;
