@@ -16,6 +16,9 @@ import tessera.log.Ledger;
  * they change in the log's order with the rest of the owner's data, and an owner that was erased
  * never finds the entries of its former life. The last ordinal is not stored, since the owner knows
  * it.
+ *
+ * <p>The state is the only key to the packs, so it is used even if its ledger is damaged. Surveys
+ * show what the packs really have.
  */
 public final class ArchiveStream {
   /** What a stream needs of its owner. */
@@ -66,6 +69,7 @@ public final class ArchiveStream {
   private long elsewhereThrough;
   private boolean isChecked = true;
   private boolean isUnsaved;
+  private boolean mayLackChanges;
 
   /** The missing entries that have been supplied, and are not in a pack yet. */
   private Ranges supplied = Ranges.NONE;
@@ -87,8 +91,7 @@ public final class ArchiveStream {
     this.ledger = ledger;
     this.owner = owner;
     byte[] state = ledger.state();
-    // A damaged ledger may have the state of a former life.
-    if (state != null && !ledger.wasDamaged()) {
+    if (state != null) {
       var in = new Decoder(state);
       id = in.fixed64();
       Ranges gone = Ranges.read(in);
@@ -106,6 +109,7 @@ public final class ArchiveStream {
       successors = in.remaining() > 0 ? Successors.read(in) : Successors.NONE;
       note = in.remaining() > 0 ? in.bytes() : NO_NOTE;
       isChecked = false;
+      mayLackChanges = ledger.wasDamaged();
       archive.register(this);
     }
   }
@@ -138,10 +142,16 @@ public final class ArchiveStream {
     return last;
   }
 
+  /** Returns whether its ledger was damaged, until the owner has said where the stream ends. */
+  public boolean mayLackChanges() {
+    return mayLackChanges;
+  }
+
   /** Says which ordinal is the last, when the owner's state has been replaced. */
   public void endAt(long ordinal) {
     unsurveyedThrough = isLastKnown ? Math.min(unsurveyedThrough, ordinal) : ordinal;
     markReplaced(Ranges.of(ordinal, last));
+    mayLackChanges = false;
     setLast(ordinal);
     change(() -> ceaseToMiss(Ranges.of(Math.max(ordinal, elsewhereThrough), Long.MAX_VALUE)));
   }
@@ -156,6 +166,9 @@ public final class ArchiveStream {
     // What has been supplied would be supplied again after a crash.
     if (!archive.protect(id, supplied)) {
       return false;
+    }
+    if (!unconfirmed().isEmpty()) {
+      save(); // No damage may leave a checkpoint without the word that these entries are wrong.
     }
     bytesInBatch = 0;
     bytesInBatchBefore = 0;
@@ -410,6 +423,7 @@ public final class ArchiveStream {
     id = NO_ID;
     last = 0;
     isLastKnown = false;
+    mayLackChanges = false;
     replaced = Ranges.NONE;
     successors = Successors.NONE;
     lineage = 0;

@@ -273,7 +273,9 @@ public final class EditHistory {
 
   private void onRestored(long seq, @Nullable OpenBatch old) {
     long ordinal = jumps.ordinalOf(seq);
-    if (stream.missing().contains(OPEN_END) && stream.lineage() != lineage()) {
+    boolean mayHaveMissedLoss = stream.mayLackChanges() && stream.lineage() < lineage();
+    if (mayHaveMissedLoss
+        || (stream.missing().contains(OPEN_END) && stream.lineage() != lineage())) {
       // After a loss, the same ordinals may be those of other edits, from that loss's jump on.
       long common =
           jumps
@@ -431,8 +433,12 @@ public final class EditHistory {
 
   /** Frees what could only have supplied missing edits. */
   public void onNothingMissing() {
+    if (!stream.isChecked() || stream.isBlank()) {
+      return;
+    }
+    stream.setLineage(lineage()); // After damage, it tells which of the edits may be salvaged.
     // An image may yet make a kept copy of this replica's past.
-    if (stream.isChecked() && !stream.isBlank() && !store.log().hasImages()) {
+    if (!store.log().hasImages()) {
       former.release();
     }
   }

@@ -70,6 +70,7 @@ public final class HistoryStore {
     unclaimed.remove(SharedHistory.FOUND_AGAIN);
     unclaimed.remove(FoundHistories.LEDGER);
     var list = new FoundHistories(log);
+    list.eraseStaleKeys();
     list.save();
     this.found = list.all().stream().collect(groupingBy(Found::group, HashMap::new, toList()));
   }

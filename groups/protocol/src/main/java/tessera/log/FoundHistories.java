@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Decoder;
@@ -52,6 +53,19 @@ public final class FoundHistories {
     }
   }
 
+  /** Erases each damaged ledger whose history has since passed to another ledger. */
+  public void eraseStaleKeys() {
+    for (int number : log.ledgers(HISTORY)) {
+      Ledger ledger = log.ledger(HISTORY, number);
+      if (ledger.wasDamaged()
+          && hasId(ledger)
+          && !Objects.equals(ledgersById().get(idIn(ledger)), number)) {
+        ledger.erase();
+        isUnsaved |= byLedger.remove(number) != null;
+      }
+    }
+  }
+
   /** Stands for the group if the ledger is a former history of the copy with this number. */
   public static int ownerFor(int copyNumber) {
     return OF_NOBODY - 1 - copyNumber;
@@ -63,7 +77,7 @@ public final class FoundHistories {
 
   /** Adds a history that a replica has had before its present one, unless a ledger has it. */
   public void addFormer(int group, int era, Ledger source) {
-    if (hasId(source) && !ledgersById().containsKey(idIn(source))) {
+    if (isSoundKey(source) && !ledgersById().containsKey(idIn(source))) {
       add(new Found(freeLedger(), group, era), source);
     }
   }
@@ -113,7 +127,7 @@ public final class FoundHistories {
 
   /** Returns whether no replica and no copy has the source's history. */
   boolean isOwnerless(Ledger source) {
-    if (!hasId(source)) {
+    if (!isSoundKey(source)) {
       return false;
     }
     Integer number = ledgersById().get(idIn(source));
@@ -129,18 +143,22 @@ public final class FoundHistories {
     if (ledgersById == null) {
       ledgersById = new HashMap<>();
       for (int number : log.ledgers(HISTORY)) {
-        if (hasId(log.ledger(HISTORY, number))) {
-          ledgersById.put(idIn(log.ledger(HISTORY, number)), number);
+        Ledger ledger = log.ledger(HISTORY, number);
+        if (isSoundKey(ledger) || (hasId(ledger) && !ledgersById.containsKey(idIn(ledger)))) {
+          ledgersById.put(idIn(ledger), number);
         }
       }
     }
     return ledgersById;
   }
 
-  /** A damaged ledger describes no history. */
   private static boolean hasId(Ledger ledger) {
     byte[] state = ledger.state();
-    return state != null && state.length >= Long.BYTES && !ledger.wasDamaged();
+    return state != null && state.length >= Long.BYTES;
+  }
+
+  private static boolean isSoundKey(Ledger ledger) {
+    return hasId(ledger) && !ledger.wasDamaged();
   }
 
   private static long idIn(Ledger ledger) {

@@ -23,8 +23,8 @@ public interface Ledger {
    * #carryForward copied}, that content is cut off before the damage, even among the records that
    * were written with the checkpoint, and keeps its state. Every recovery reports the damage until
    * {@link #putState} is called. A ledger in the history namespace keeps the records after the
-   * damage instead. A ledger that was lost without a trace looks like a new one, so an empty ledger
-   * proves nothing.
+   * damage instead, and is not damaged by a loss of the log's end. A ledger that was lost without a
+   * trace looks like a new one, so an empty ledger proves nothing.
    */
   boolean wasDamaged();
 

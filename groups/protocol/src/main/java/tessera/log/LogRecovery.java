@@ -26,8 +26,9 @@ import tessera.log.Log.Namespace;
  * <p>After a flaw, a ledger's later changes are skipped, because they may depend on what was lost,
  * and the ledger keeps its earlier content. Changes are applied again from the next base, which
  * depends on nothing, or from where an earlier recovery found the same flaw and {@linkplain
- * Kind#RESUME resumed} with the same content. A history ledger does the reverse, and keeps what
- * comes after the flaw.
+ * Kind#RESUME resumed} with the same content. A history ledger does the reverse, and keeps the
+ * records after the flaw. If the log ends with the flaw, that ledger is not damaged at all: nobody
+ * relies on its latest changes, so it is as a slightly earlier crash would have left it.
  *
  * <p>A flaw can vanish, if a bad sector recovers. What was written since builds on the content
  * without the skipped changes, so the log is then read {@linkplain #secondPass again}.
@@ -61,6 +62,12 @@ final class LogRecovery implements LogScanner.Listener {
     private long lastChange = LogOffset.NONE;
     private long lastSeen = LogOffset.NONE;
     private boolean flawed;
+
+    /** How many frames the whole log has before the flaw. */
+    private long framesBeforeFlaw = -1;
+
+    /** Whether this is a history ledger whose records all lie before a flaw. */
+    private boolean hasGap;
 
     private Recovered(long key) {
       this.key = key;
@@ -104,6 +111,7 @@ final class LogRecovery implements LogScanner.Listener {
         flawed = true;
         return;
       }
+      closeGap(first.kind() == Kind.RESUME && first.index() == lastChange);
       if (first.kind().opensBase()) {
         if (first.index() > 0 && first.index() != contents.pieceCount()) {
           onFlaw(); // Its pieces are damaged, or were reclaimed after a later base.
@@ -160,11 +168,17 @@ final class LogRecovery implements LogScanner.Listener {
     }
 
     private void onFlaw() {
+      framesBeforeFlaw = flawed ? framesBeforeFlaw : frames;
       flawed = true;
+      hasGap = isHistory();
       contents.dropPieces(); // The lost frames may have begun another checkpoint.
-      if (isHistory()) {
+    }
+
+    private void closeGap(boolean didLogEndThere) {
+      if (hasGap && !didLogEndThere) {
         contents.records().clear();
       }
+      hasGap = false;
     }
 
     private void finish(boolean headMissing) {
@@ -173,8 +187,11 @@ final class LogRecovery implements LogScanner.Listener {
         contents = new LedgerContents();
       }
       // A history ledger needs no base, so a missing base does not indicate damage.
-      flawed |= !hasBase && (headMissing || !isHistory());
-      if (flawed) {
+      boolean lacksBase = !hasBase && (headMissing || !isHistory());
+      boolean lacksOnlyEnd = hasGap && framesBeforeFlaw == frames && !lacksBase;
+      closeGap(lacksOnlyEnd);
+      flawed |= lacksBase;
+      if (flawed && !lacksOnlyEnd) {
         contents.markDamaged();
       }
     }
@@ -187,6 +204,7 @@ final class LogRecovery implements LogScanner.Listener {
   private final List<LedgerOperation> parts = new ArrayList<>();
   private long changeStart = LogOffset.NONE;
   private boolean partContinues;
+  private long frames;
   private int flaws;
   private int blindFlaws;
   private boolean headMissing;
@@ -221,6 +239,7 @@ final class LogRecovery implements LogScanner.Listener {
 
   @Override
   public void onFrame(LogFrame frame, long position) {
+    frames++;
     if (frame.kind() == Kind.RECORD && horizon.add(LogOffset.segment(position))) {
       forgetWhatIsBeforeHorizon();
     }

@@ -490,7 +490,11 @@ final class StoredLedger implements Ledger {
   /** Records how this recovery resolved a flaw, so that later recoveries reach the same result. */
   void recordDamage(long lastChangeKept) {
     if (!needsCheckpointToMove()) {
-      writeBareBase(state(), true);
+      boolean isDamaged = wasDamaged(); // A history ledger that lacks only its end is not.
+      if (!isDamaged && !contents.records().isEmpty()) {
+        write(Kind.RESUME, OPENS | CLOSES, lastChangeKept, NO_PAYLOAD);
+      }
+      writeBareBase(state(), isDamaged);
     } else if (contents.isListed()) {
       writeList();
     } else {

@@ -110,6 +110,13 @@ public final class SimulatedFleet {
     reference.expectRivalOrders();
   }
 
+  /** Returns a world whose servers have front logs on every seed. */
+  public static World worldWithFrontLogs(long seed) {
+    World world = worldOf(seed);
+    world.useFrontLogs();
+    return world;
+  }
+
   private static World worldOf(long seed) {
     return new World(
         ScenarioSeed.replacing(seed),

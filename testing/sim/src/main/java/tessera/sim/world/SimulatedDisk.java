@@ -642,6 +642,15 @@ public final class SimulatedDisk implements Disk {
 
   /** Makes the sectors unreadable that lie between these fractions of those with batches. */
   public void spoilContent(double from, double to) {
+    contentBetween(from, to).forEach(sector -> spoilSector(sector.segment(), sector.offset()));
+  }
+
+  /** Works like {@link #spoilContent}, but leaves zeros that can be read. */
+  public void blankContent(double from, double to) {
+    contentBetween(from, to).forEach(it -> blank(it.segment(), it.offset(), it.length()));
+  }
+
+  private List<Extent> contentBetween(double from, double to) {
     var used = new ArrayList<Extent>();
     files.forEach(
         (segment, file) -> {
@@ -651,8 +660,7 @@ public final class SimulatedDisk implements Disk {
             }
           }
         });
-    used.subList((int) Math.ceil(from * used.size()), (int) Math.ceil(to * used.size()))
-        .forEach(sector -> spoilSector(sector.segment(), sector.offset()));
+    return used.subList((int) Math.ceil(from * used.size()), (int) Math.ceil(to * used.size()));
   }
 
   /** Makes sectors of the last write unreadable, whether it was torn or synced. */
