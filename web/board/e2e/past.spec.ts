@@ -83,7 +83,7 @@ test("a colleague's move is undone on both boards, and half of it only by force"
 
   await ada.button("See the plan after edit 1").click();
   await ada.button("Put back…").click();
-  await ada.button("Put back").click();
+  await expect(dialogOf(ada).getByLabel("Warnings")).toContainText(/Aurora.* to undo-west/);
   await expect(ada.button("Put back anyway")).toBeVisible();
   await ada.page.keyboard.press("Escape");
   await ada.button("See the plan after edit 2").click();
@@ -93,6 +93,53 @@ test("a colleague's move is undone on both boards, and half of it only by force"
 
   await expectCall(east, "a", { vessel: "Aurora" });
   expect(await callsOn(west)).toEqual([]);
+});
+
+test("an undo or an import that would double a moved ship says so first", async ({ open }) => {
+  const [east, west] = [await createQuay("twice-east"), await createBoard("twice-west", [])];
+  const call = { id: "a", vessel: "Aurora", berth: "B1", start: hour(4), end: hour(16) };
+  await edit(east, [{ op: "cancel", id: "a" }], "ben");
+  await edit(east, [{ op: "book", call }], "ben");
+  const ada = await open("ada", [east]);
+  await ada.button(TOOLS).click();
+  const download = ada.page.waitForEvent("download");
+  await ada.button("Export").click();
+  const file = await (await download).path();
+  await moveCall(east, "a", west, call);
+  const warnings = dialogOf(ada).getByLabel("Warnings");
+
+  await dialogOf(ada).getByLabel("Import a CSV file").setInputFiles(file);
+  await expect(warnings).toContainText(/Aurora.* to twice-west.*two boards/);
+  await expect(ada.button("Import anyway")).toBeVisible();
+  await ada.page.keyboard.press("Escape");
+  await ada.button("See the plan after edit 2").click();
+  await ada.button("Undo this edit…").click();
+
+  await expect(warnings).toContainText(/Aurora.* to twice-west.*two boards/);
+  await expect(ada.button("Undo the edit anyway")).toBeVisible();
+  expect(await callsOn(east)).toEqual(["p"]);
+});
+
+test("two edits of a call are undone in turn, and a long note is shown whole", async ({ open }) => {
+  const board = await createQuay("in-turn");
+  const note = `${"Pilot at the outer buoy. ".repeat(5)}Two tugs.`;
+  await edit(board, [{ op: "amend", id: "a", set: { berth: "B3" } }], "ben");
+  await edit(board, [{ op: "amend", id: "a", set: { note } }], "ben");
+  const ada = await open("ada", [board]);
+
+  for (const [seq, shown] of [
+    [3, note],
+    [2, "B3"],
+  ] as const) {
+    await ada.button(`See the plan after edit ${seq}`).click();
+    await ada.button("Undo this edit…").click();
+    await expect(changesOf(ada)).toContainText([shown]);
+    await edit(board, [{ op: "amend", id: "p", set: { note: `Meanwhile ${seq}` } }], "ben");
+    await ada.button("Undo the edit").click();
+    await expect(dialogOf(ada)).toBeHidden();
+  }
+
+  await expectCall(board, "a", { berth: "B1", note: "" });
 });
 
 test("an exported table comes back with its changes, or with its mistake's row", async ({
@@ -141,4 +188,5 @@ test("a trial copy is applied around what a colleague has done meanwhile", async
 
   await expect.poll(() => callsOn(board)).toEqual(["p"]);
   await expectCall(board, "p", { note: "Kept" });
+  await expect.poll(() => read(`${board}-trial`)).toMatchObject({ labels: { appliedUpTo: "2" } });
 });

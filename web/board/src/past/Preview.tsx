@@ -5,13 +5,10 @@ import { type Zone, zoneOf } from "../chart/time.ts";
 import { craneList, fieldList, nameOf } from "../plan/describe.ts";
 import { count } from "../shell/widgets.tsx";
 import type { Change } from "./changes.ts";
-import { type Difference, differencesOf, isQuayChanged } from "./differences.ts";
+import { type Difference, differencesOf, quayChangesOf } from "./differences.ts";
 import { messageOf, useLoaded } from "./loaded.ts";
 import { Sheet } from "./Sheet.tsx";
 import { StillChart, showing } from "./StillChart.tsx";
-
-const MAX_LISTED = 200;
-const MAX_CHARS = 80;
 
 /** A change that a user has asked for, and has yet to see. */
 export interface Proposed {
@@ -70,14 +67,14 @@ function Prepared({
     showing(props.view, differences[0]?.is ?? differences[0]?.was),
   );
   const [isSending, setSending] = useState(false);
-  const [failure, setFailure] = useState<{ reason: string; text: string }>();
-  const needsForce = failure?.reason === "not_possible";
-  const isQuay = isQuayChanged(before, after);
+  const [failure, setFailure] = useState<string>();
+  const needsForce = change.warnings.length > 0;
+  const quayChanges = quayChangesOf(before, after);
 
   async function send() {
     setSending(true);
     const outcome = await change
-      .send(needsForce)
+      .send()
       .catch((error) => ({ status: "failed", reason: "", message: messageOf(error) }) as const);
     setSending(false);
     if (outcome.status === "confirmed") {
@@ -85,11 +82,10 @@ function Prepared({
       proposed.onDone?.();
     } else {
       const verdict = outcome.status === "unknown" ? "It may or may not be saved" : "Not saved";
-      setFailure({ reason: outcome.reason, text: `${verdict}: ${outcome.message}.` });
+      setFailure(`${verdict}: ${outcome.message}.`);
     }
   }
 
-  const trouble = failure?.text ?? change.obstacle;
   return (
     <>
       <div className="beside">
@@ -100,27 +96,39 @@ function Prepared({
           former={differences.flatMap(({ was }) => was ?? [])}
         />
         <ol aria-label="Changes" className="differences">
-          {isQuay && <li>The berths, the cranes or the time zone change.</li>}
-          {differences.slice(0, MAX_LISTED).map((it) => (
+          {quayChanges.map((text) => (
+            <li key={text}>{text}</li>
+          ))}
+          {differences.map((it) => (
             <li key={it.id}>
               <button type="button" onClick={() => setView(showing(view, it.is ?? it.was))}>
                 <Described difference={it} zone={zoneOf(after)} />
               </button>
             </li>
           ))}
-          {differences.length > MAX_LISTED && <li>and {differences.length - MAX_LISTED} more</li>}
         </ol>
       </div>
-      {change.warning && <p className="notice warn">{change.warning}</p>}
-      {trouble && (
+      {change.notes.map((note) => (
+        <p key={note} className="notice warn">
+          {note}
+        </p>
+      ))}
+      {needsForce && (
+        <ul aria-label="Warnings" className="notice bad warnings">
+          {change.warnings.map((warning) => (
+            <li key={warning}>Half a move: {warning}.</li>
+          ))}
+        </ul>
+      )}
+      {failure && (
         <p className="notice bad" role="alert">
-          {trouble}
+          {failure}
         </p>
       )}
       <footer>
         <output>{summaryOf(differences)}</output>
         {!isSending && <Back onBack={props.onBack} />}
-        {failure && !needsForce ? (
+        {failure ? (
           <button type="button" className="button" onClick={onAgain}>
             Compare again
           </button>
@@ -128,7 +136,7 @@ function Prepared({
           <button
             type="button"
             className={needsForce ? "button danger" : "button primary"}
-            disabled={isSending || !!change.obstacle || (differences.length === 0 && !isQuay)}
+            disabled={isSending || differences.length + quayChanges.length === 0}
             onClick={send}
           >
             {isSending ? "Saving…" : needsForce ? `${proposed.action} anyway` : proposed.action}
@@ -184,9 +192,8 @@ function otherChanges(was: Call, is: Call): string[] {
     Note: note,
     Fields: fieldList(fields),
   });
-  const brief = (text = "") => (text.length > MAX_CHARS ? `${text.slice(0, MAX_CHARS)}…` : text);
   const before: Record<string, string> = textsOf(was);
   return Object.entries(textsOf(is))
     .filter(([name, text]) => text !== before[name])
-    .map(([name, text]) => `${name}: ${brief(before[name]) || "none"} → ${brief(text) || "none"}`);
+    .map(([name, text]) => `${name}: ${before[name] || "none"} → ${text || "none"}`);
 }

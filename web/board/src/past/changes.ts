@@ -1,77 +1,116 @@
-/** The changes that are made from a diff: how each is prepared, and how it is sent. */
+/** The changes that a server prepares: how each is asked for, and how it is sent. */
 
-import type { Applied, Client, Outcome, Part } from "@tessera/client";
+import type { Applied, Client, Outcome } from "@tessera/client";
 import { berthPlan, type Plan, type PlanOp } from "@tessera/client/berth-plan";
 import { titleOf } from "../shell/directory.ts";
-import { jsonOf } from "../shell/http.ts";
+import { HttpError, jsonOf } from "../shell/http.ts";
 
-/** A move's parts have their own boards' times, which are this close unless a clock is wrong. */
-const MOVE_SPAN_MS = 600_000;
+const MAX_ATTEMPTS = 30;
+const RETRY_MS = 200;
+
+/** After so many, a board counts as too busy for `ifSeq`, and the calls' versions must do. */
+const ATTEMPTS_WITH_IF_SEQ = 3;
 
 /** A change that has been computed, and waits for its user's word. */
 export interface Change {
   readonly before: Plan;
   readonly after: Plan;
-  /** Why it cannot be made now. */
-  readonly obstacle?: string | undefined;
   /** What its user should know before it is made. */
-  readonly warning?: string | undefined;
-  send(force: boolean): Promise<Outcome>;
+  readonly notes: readonly string[];
+  /** Each names a ship that it may lose or double. */
+  readonly warnings: readonly string[];
+  send(): Promise<Outcome>;
 }
 
-type Steps = readonly (readonly PlanOp[])[];
+interface Part {
+  readonly board: string;
+  readonly seq: number;
+  readonly steps: readonly (readonly PlanOp[])[];
+}
+
+/** The answer of `POST /v1/previews`. */
+interface Prepared {
+  readonly parts: readonly [Part, ...Part[]];
+  readonly warnings: readonly string[];
+  readonly copySeq?: number;
+  readonly client?: string;
+}
 
 export const planIn = (state: unknown): Plan => berthPlan.load(state).state();
 
-async function stateAt(client: Client, board: string, seq?: number): Promise<unknown> {
-  if (seq !== undefined) return (await client.readAt(board, { seq })).state;
-  return (await jsonOf<{ state: unknown }>(client.fetch(`/v1/boards/${board}`))).state;
+/** Sends a request that is safe to repeat. */
+async function ask<T>(client: Client, method: string, path: string, body: object): Promise<T> {
+  for (let attempt = 1; ; attempt++) {
+    try {
+      return await jsonOf<T>(client.fetch(path, { method, body: JSON.stringify(body) }));
+    } catch (error) {
+      if (!(error instanceof HttpError && error.status >= 500) || attempt === MAX_ATTEMPTS) {
+        throw error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+  }
 }
 
-function previewOf(state: unknown, steps: Steps): Omit<Change, "send"> {
+const prepare = (client: Client, request: object) =>
+  ask<Prepared>(client, "POST", "/v1/previews?timeoutMs=20000", request);
+
+function previewOf(state: unknown, { parts, warnings }: Prepared): Omit<Change, "send"> {
+  const [{ steps }, ...others] = parts;
   const copy = berthPlan.load(state);
   const before = copy.state();
-  for (const ops of steps) {
-    const conflict = copy.check(ops);
-    if (conflict) {
-      return {
-        before,
-        after: before,
-        obstacle: `A later edit is in the way: ${conflict.message}.`,
-      };
-    }
-    copy.apply(ops, Number.MAX_SAFE_INTEGER);
-  }
-  const warning =
-    steps.length > 1
-      ? `This takes ${steps.length} edits. Between them the changed calls are missing, and they stay so if one fails.`
-      : undefined;
-  return { before, after: copy.state(), warning };
+  for (const ops of steps) copy.apply(ops, Number.MAX_SAFE_INTEGER);
+  const notes = [
+    steps.length > 1 &&
+      `This takes ${steps.length} edits. Between them the changed calls are missing, and they stay so if one fails.`,
+    others.length > 0 &&
+      `This also changes ${others.map(({ board }) => titleOf(board)).join(" and ")}.`,
+  ].filter((note) => note !== false);
+  return { before, after: copy.state(), notes, warnings };
 }
 
-async function sendSteps(client: Client, board: string, steps: Steps, ifSeq?: number) {
+async function previewOn(client: Client, prepared: Prepared): Promise<Omit<Change, "send">> {
+  const [{ board, seq }] = prepared.parts;
+  return previewOf((await client.readAt(board, { seq })).state, prepared);
+}
+
+/** Only the first step can have `ifSeq`, since stopping after it leaves calls cancelled. */
+async function sendSteps(client: Client, { board, steps }: Part, ifSeq?: number) {
   let outcome: Outcome = { status: "confirmed", seqs: {} };
-  for (const [index, ops] of steps.entries()) {
-    const guard = index === 0 && ifSeq !== undefined && { ifSeq };
+  const seqs: number[] = [];
+  for (const ops of steps) {
+    const guard: { ifSeq?: number } = seqs.length === 0 && ifSeq !== undefined ? { ifSeq } : {};
     outcome = await client.edit({ board, ops, ...guard }).outcome;
-    if (outcome.status === "confirmed") continue;
-    const done = index > 0 ? `only ${index} of the ${steps.length} edits were made, since ` : "";
-    return { ...outcome, message: done + outcome.message };
+    if (outcome.status !== "confirmed") break;
+    seqs.push(outcome.seqs[board] ?? 0);
   }
-  return outcome;
+  const [first] = seqs;
+  if (outcome.status !== "confirmed" && first !== undefined) {
+    const message = `only ${seqs.length} of the ${steps.length} edits were made, since ${outcome.message}. The history can put the plan back to edit ${first - 1}`;
+    outcome = { ...outcome, message };
+  }
+  return { outcome, seqs };
 }
 
-export async function puttingBack(client: Client, board: string, toSeq: number): Promise<Change> {
-  const { fromSeq, steps } = await client.diff<PlanOp>({ board }, { board, seq: toSeq });
+/** Gives a board another state, unless anybody else changes it meanwhile. */
+async function overwriting(client: Client, board: string, to: object): Promise<Change> {
+  const prepared = await prepare(client, { board, to });
+  const [part] = prepared.parts;
   return {
-    ...previewOf(await stateAt(client, board, fromSeq), steps),
-    async send(force) {
-      // The server looks for moves before it finds that one edit is too small.
-      const outcome = await client.revert(board, { toSeq, ifSeq: fromSeq, force });
-      const needsSteps = outcome.status === "failed" && outcome.reason === "too_large";
-      return needsSteps ? sendSteps(client, board, steps, fromSeq) : outcome;
+    ...(await previewOn(client, prepared)),
+    async send() {
+      const { outcome, seqs } = await sendSteps(client, part, part.seq);
+      if (outcome.status === "confirmed" && seqs.some((seq, i) => seq !== (seqs[0] ?? 0) + i)) {
+        const message = "all edits were made, but others have changed the plan between them";
+        return { status: "unknown", reason: "changed", message };
+      }
+      return outcome;
     },
   };
+}
+
+export function puttingBack(client: Client, board: string, seq: number): Promise<Change> {
+  return overwriting(client, board, { board, seq });
 }
 
 export async function importing(client: Client, board: string, file: File): Promise<Change> {
@@ -81,42 +120,37 @@ export async function importing(client: Client, board: string, file: File): Prom
   } catch {
     throw new Error(`${file.name} is not UTF-8 text; save it as “CSV UTF-8”`);
   }
-  const { fromSeq, steps } = await client.diff<PlanOp>({ board }, { csv });
-  return {
-    ...previewOf(await stateAt(client, board, fromSeq), steps),
-    send: () => sendSteps(client, board, steps, fromSeq),
-  };
+  return overwriting(client, board, { csv });
 }
 
-/** A move is undone on all its boards at once, or a ship would be lost or doubled. */
-export async function undoing(client: Client, edit: Applied<PlanOp>): Promise<Change> {
-  const edits = [edit, ...(await Promise.all(edit.with.map((it) => partOn(client, it, edit))))];
-  const diffs = await Promise.all(
-    edits.map(({ board, seq }) => client.diff<PlanOp>({ board, seq }, { board, seq: seq - 1 })),
-  );
-  const steps = diffs[0]?.steps ?? [];
-  const preview = previewOf(await stateAt(client, edit.board), steps);
-  if (edit.with.length === 0)
-    return { ...preview, send: () => sendSteps(client, edit.board, steps) };
-  const parts: Part[] = edits.map(({ board }, i) => ({ board, ops: diffs[i]?.steps.flat() ?? [] }));
-  return {
-    ...preview,
-    warning: `This also changes ${edit.with.map(titleOf).join(" and ")}.`,
-    send: () => client.edit(...parts.filter(({ ops }) => ops.length > 0)).outcome,
-  };
+/**
+ * Sends an undo or an apply. Its preview may have been open for long, so it is prepared again, which
+ * gives the same changes or fails if a colleague's edit is in their way.
+ */
+async function sendMerge(client: Client, request: object, shown: Prepared): Promise<Outcome> {
+  for (let attempt = 1; ; attempt++) {
+    const { parts, warnings } = await prepare(client, request);
+    const unseen = warnings.find((it) => !shown.warnings.includes(it));
+    if (unseen) throw new Error(unseen);
+    const [part] = parts;
+    const move = parts.flatMap(({ board, steps }) => steps.map((ops) => ({ board, ops })));
+    const { outcome, seqs } =
+      parts.length > 1
+        ? { outcome: await client.edit(...move).outcome, seqs: [] }
+        : await sendSteps(client, part, attempt > ATTEMPTS_WITH_IF_SEQ ? undefined : part.seq);
+    if (outcome.status !== "rejected" || seqs.length > 0 || attempt === MAX_ATTEMPTS) {
+      return outcome;
+    }
+  }
 }
 
-async function partOn(client: Client, board: string, move: Applied<PlanOp>) {
-  const { subject, time } = move;
-  const times = time && { since: Math.max(0, time - MOVE_SPAN_MS), until: time + MOVE_SPAN_MS };
-  let after: number | undefined;
-  do {
-    const page = await client.findEdits<PlanOp>(board, { subject, ...times, after });
-    const part = page.events.find((it) => it.client === move.client && it.n === move.n);
-    if (part) return part;
-    after = page.next;
-  } while (after !== undefined);
-  throw new Error(`the history of ${titleOf(board)} lacks its part of this move`);
+export async function undoing(client: Client, { board, seq }: Applied<PlanOp>): Promise<Change> {
+  const request = { undo: { board, seq } };
+  const prepared = await prepare(client, request);
+  return {
+    ...(await previewOn(client, prepared)),
+    send: () => sendMerge(client, request, prepared),
+  };
 }
 
 /** Where a board was copied from, as its label `copiedFrom` says. */
@@ -134,34 +168,44 @@ export async function sourceOf(client: Client, board: string): Promise<Source | 
 }
 
 export async function applying(client: Client, copy: string, source: Source): Promise<Change> {
-  const { steps } = await client.diff<PlanOp>(source, { board: copy });
+  const prepared = await prepare(client, { apply: { board: copy } });
+  if (prepared.parts[0].board !== source.board) throw new Error("the copy’s label has changed");
+  const request = { board: source.board, apply: { board: copy, seq: prepared.copySeq } };
   return {
-    ...previewOf(await stateAt(client, source.board), steps),
-    send: () => sendSteps(client, source.board, steps),
+    ...(await previewOn(client, prepared)),
+    async send() {
+      const outcome = await sendMerge(client, request, prepared);
+      if (outcome.status === "confirmed") {
+        // Without the label a second apply is refused, so nothing is done twice.
+        const label = { appliedUpTo: `${prepared.copySeq}` };
+        await ask(client, "PATCH", `/v1/boards/${copy}/labels`, label).catch(() => undefined);
+      }
+      return outcome;
+    },
   };
 }
 
 export async function copying(client: Client, board: string, copy: string): Promise<Change> {
-  const { seq, state } = await jsonOf<{ seq: number; state: unknown }>(
-    client.fetch(`/v1/boards/${board}`),
-  );
-  const send = (method: string, rest: string, body: object) =>
-    jsonOf(client.fetch(`/v1/boards/${copy}${rest}`, { method, body: JSON.stringify(body) }));
+  const prepared = await prepare(client, { copy: { board } });
+  const [{ seq, steps }] = prepared.parts;
   return {
-    before: planIn(berthPlan.empty),
-    after: planIn(state),
+    ...previewOf(berthPlan.empty, prepared),
+    notes: [],
     async send() {
-      await send("PUT", "", { app: "berth-plan" });
+      await ask(client, "PUT", `/v1/boards/${copy}`, { app: "berth-plan" });
       const isUsed = (await client.findEdits(copy, { since: 0, limit: 1 })).events.length > 0;
       const left = await client.diff({ board: copy }, { state: berthPlan.empty });
       if (isUsed || left.steps.length > 0) throw new Error(`there is a board ${copy} already`);
-      const { fromSeq, steps } = await client.diff<PlanOp>({ board: copy }, { board, seq });
-      const outcome = await sendSteps(client, copy, steps, fromSeq);
-      // The label comes last, since applying half a copy would cancel the other half.
-      if (outcome.status === "confirmed") {
-        await send("PATCH", "/labels", { copiedFrom: `${board}@${seq}` });
+      // These edits' name is the proof of where the copy came from.
+      for (const [i, ops] of steps.entries()) {
+        const name = { client: prepared.client, n: i + 1 };
+        const edit = { ...name, ifSeq: left.fromSeq + i, boards: { [copy]: ops } };
+        await ask(client, "POST", "/v1/edits", edit);
       }
-      return outcome;
+      // The label comes last, since applying half a copy would cancel the other half.
+      const labels = { copiedFrom: `${board}@${seq}`, appliedUpTo: null };
+      await ask(client, "PATCH", `/v1/boards/${copy}/labels`, labels);
+      return { status: "confirmed", seqs: { [copy]: left.fromSeq + steps.length } };
     },
   };
 }

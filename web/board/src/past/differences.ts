@@ -16,8 +16,21 @@ export function differencesOf(before: Plan, after: Plan): Difference[] {
     .sort((one, other) => startOf(one) - startOf(other));
 }
 
-export function isQuayChanged(before: Plan, after: Plan): boolean {
-  const quayOf = ({ berths, cranes, timeZone = "" }: Plan) =>
-    JSON.stringify([berths, cranes, timeZone]);
-  return quayOf(before) !== quayOf(after);
+export function quayChangesOf(before: Plan, after: Plan): string[] {
+  const textsOf = ({
+    berths,
+    cranes,
+    timeZone = "",
+    reusedBerths = [],
+    reusedCranes = [],
+  }: Plan) => ({
+    Berths: berths.join(", "),
+    Cranes: cranes.join(", "),
+    "Time zone": timeZone,
+    "Reused names": [...reusedBerths, ...reusedCranes].join(", "),
+  });
+  const was: Record<string, string> = textsOf(before);
+  return Object.entries(textsOf(after))
+    .filter(([name, text]) => text !== was[name])
+    .map(([name, text]) => `${name}: ${was[name] || "none"} → ${text || "none"}`);
 }

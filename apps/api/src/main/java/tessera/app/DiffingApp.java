@@ -18,6 +18,7 @@ public interface DiffingApp extends App {
    * @param fromJson the output of {@link State#toJson}
    * @param toJson any text that {@link #create} would take
    * @throws BadInputException if {@code toJson} is no valid state, or no such edits can reach it
+   * @throws DiffTooLargeException if the edits would be far larger than the states
    */
   List<byte[]> diff(byte[] fromJson, byte[] toJson, int maxStepBytes);
 

@@ -11,14 +11,24 @@ import java.util.List;
  * JSON libraries put a space after each comma and colon.
  */
 public final class Steps {
+  private static final int LEAST_TOTAL_BYTES = 1 << 20;
+
   private final int maxBytes;
+  private final long maxTotalBytes;
   private final List<byte[]> steps = new ArrayList<>();
   private final ByteArrayOutputStream open = new ByteArrayOutputStream();
   private byte[] preamble = new byte[0];
   private boolean isDivided;
+  private long totalBytes;
 
-  public Steps(int maxBytes) {
+  /**
+   * Operations repeat paths and guards, so a small input could otherwise fill any heap.
+   *
+   * @param stateBytes the size of the two states. All steps together may take twice that
+   */
+  public Steps(int maxBytes, long stateBytes) {
     this.maxBytes = maxBytes;
+    this.maxTotalBytes = LEAST_TOTAL_BYTES + 2 * stateBytes;
   }
 
   /** Returns whether so many bytes of operations fit in one step. */
@@ -30,6 +40,7 @@ public final class Steps {
    * Adds one operation, or several with commas between them that must stay in one step.
    *
    * @throws BadInputException if no step has room for them
+   * @throws DiffTooLargeException if all steps together would be too large
    */
   public void add(byte[] ops) {
     if (!fits(ops.length)) {
@@ -57,6 +68,10 @@ public final class Steps {
 
   private void endStep() {
     if (open.size() > 0) {
+      totalBytes += open.size();
+      if (totalBytes > maxTotalBytes) {
+        throw new DiffTooLargeException(maxTotalBytes);
+      }
       open.write(']');
       steps.add(open.toByteArray());
       open.reset();

@@ -30,7 +30,7 @@ final class StepsTest {
   }
 
   private static List<String> stepsOf(int operations) {
-    var steps = new Steps(FULL.length());
+    var steps = new Steps(FULL.length(), 0);
     for (int i = 0; i < operations; i++) {
       steps.add(OP.getBytes(UTF_8));
     }

@@ -10,8 +10,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.app.BadInputException;
-import tessera.app.DiffingApp;
+import tessera.app.Change;
 import tessera.app.HashingApp;
+import tessera.app.MergingApp;
 import tessera.app.PrefetchingApp;
 import tessera.app.Rejection;
 import tessera.app.SearchingApp;
@@ -21,7 +22,7 @@ import tessera.app.TabularApp;
 
 /** The app named {@code berth-plan}. */
 public final class BerthPlanApp
-    implements HashingApp, PrefetchingApp, DiffingApp, SearchingApp, TabularApp {
+    implements HashingApp, PrefetchingApp, MergingApp, SearchingApp, TabularApp {
   @Override
   public String name() {
     return "berth-plan";
@@ -82,9 +83,34 @@ public final class BerthPlanApp
 
   @Override
   public List<byte[]> diff(byte[] fromJson, byte[] toJson, int maxStepBytes) {
+    return overwrite(fromJson, toJson, maxStepBytes).steps();
+  }
+
+  @Override
+  public byte[] blankEdit() {
+    return "[{\"op\":\"equip\"}]".getBytes(UTF_8);
+  }
+
+  @Override
+  public Change overwrite(byte[] presentJson, byte[] toJson, int maxStepBytes) {
     Parser.Contents to = Parser.plan(toJson, "state", false);
     var unused = fill(new BerthPlan(), to);
-    return new PlanDiff(Parser.plan(fromJson, "state", true), to).steps(maxStepBytes);
+    return PlanChange.between(
+        Parser.plan(presentJson, "state", true),
+        to,
+        maxStepBytes,
+        (long) presentJson.length + toJson.length);
+  }
+
+  @Override
+  public Change merge(byte[] fromJson, byte[] toJson, byte[] presentJson, int maxStepBytes) {
+    Parser.Contents present = Parser.plan(presentJson, "state", true);
+    Parser.Contents merged =
+        new PlanMerge(
+                Parser.plan(fromJson, "state", true), Parser.plan(toJson, "state", true), present)
+            .result();
+    return PlanChange.between(
+        present, merged, maxStepBytes, (long) presentJson.length + toJson.length);
   }
 
   @Override

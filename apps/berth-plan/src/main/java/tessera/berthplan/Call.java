@@ -1,6 +1,7 @@
 package tessera.berthplan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A port call: a ship's stay, which occupies its berth and cranes over {@code [start, end)}, in
@@ -21,6 +22,22 @@ record Call(
     long version) {
   Call withVersion(long seq) {
     return new Call(id, vessel, berth, cranes, start, end, note, fields, seq);
+  }
+
+  /** Returns whether two calls, of which either may be absent, differ at most in version. */
+  static boolean areAlike(@Nullable Call one, @Nullable Call other) {
+    return one == null
+        ? other == null
+        : other != null && one.equals(other.withVersion(one.version));
+  }
+
+  /** Names it for a planner. */
+  String title() {
+    return (vessel.length() == 0 ? "call '" + id + "'" : vessel + " (call '" + id + "')");
+  }
+
+  List<Utf8Text> pieces(EquipmentKind kind) {
+    return kind == EquipmentKind.BERTH ? List.of(berth) : cranes;
   }
 
   /** Returns whether the two calls' time windows overlap. */

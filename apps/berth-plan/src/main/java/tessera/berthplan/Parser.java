@@ -22,7 +22,15 @@ final class Parser {
       Op.Equip equipment,
       List<Call> calls,
       List<Utf8Text> reusedBerths,
-      List<Utf8Text> reusedCranes) {}
+      List<Utf8Text> reusedCranes) {
+    List<Utf8Text> names(EquipmentKind kind) {
+      return kind == EquipmentKind.BERTH ? equipment.addBerths() : equipment.addCranes();
+    }
+
+    List<Utf8Text> reused(EquipmentKind kind) {
+      return kind == EquipmentKind.BERTH ? reusedBerths : reusedCranes;
+    }
+  }
 
   /** The fields that an operation may have. */
   private record Form(List<JsonKeyword> fields, int bits) {

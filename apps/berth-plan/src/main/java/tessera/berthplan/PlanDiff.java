@@ -20,12 +20,17 @@ import tools.jackson.databind.node.ObjectNode;
  * plan.
  */
 final class PlanDiff {
+  /** What the operations on a call may take beyond its shortest text in a state. */
+  private static final int FRAME_BYTES = 64;
+
   private final Parser.Contents from;
   private final Parser.Contents to;
   private final Map<Utf8Text, Call> before;
   private final List<Call> dropped;
+  private final Renumbering berths;
+  private final Renumbering cranes;
 
-  /** The calls of {@link #to} that are new or differ. */
+  /** The calls of {@link #to} that are new, differ, or have a name that passes to another piece. */
   private final List<Call> written;
 
   PlanDiff(Parser.Contents from, Parser.Contents to) {
@@ -34,19 +39,24 @@ final class PlanDiff {
     this.before = byId(from.calls());
     Map<Utf8Text, Call> after = byId(to.calls());
     this.dropped = from.calls().stream().filter(call -> !after.containsKey(call.id())).toList();
-    this.written = to.calls().stream().filter(call -> !isAs(before.get(call.id()), call)).toList();
+    this.berths = Renumbering.between(from, to, EquipmentKind.BERTH);
+    this.cranes = Renumbering.between(from, to, EquipmentKind.CRANE);
+    this.written = to.calls().stream().filter(this::isWritten).toList();
   }
 
   static Map<Utf8Text, Call> byId(List<Call> calls) {
     return calls.stream().collect(Collectors.toMap(Call::id, call -> call));
   }
 
-  private static boolean isAs(@Nullable Call old, Call call) {
-    return old != null && old.equals(call.withVersion(old.version()));
+  private boolean isWritten(Call call) {
+    return !Call.areAlike(before.get(call.id()), call)
+        || berths.marksAPieceOf(call)
+        || cranes.marksAPieceOf(call);
   }
 
-  List<byte[]> steps(int maxBytes) {
-    var atomic = new Steps(Integer.MAX_VALUE);
+  List<byte[]> steps(int maxBytes, long stateBytes) {
+    long mostBytes = stateBytes + (long) FRAME_BYTES * (dropped.size() + written.size());
+    var atomic = new Steps(Integer.MAX_VALUE, mostBytes);
     dropped.forEach(call -> atomic.add(cancel(call)));
     addEquipping(atomic, guardOfReused(from));
     for (Call call : written) {
@@ -54,11 +64,12 @@ final class PlanDiff {
       atomic.add(old == null ? book(call) : amend(old, call));
     }
     List<byte[]> one = atomic.finish();
-    return one.isEmpty() || one.get(0).length <= maxBytes ? one : inSteps(maxBytes);
+    return one.isEmpty() || one.get(0).length <= maxBytes
+        ? one
+        : inSteps(new Steps(maxBytes, mostBytes));
   }
 
-  private List<byte[]> inSteps(int maxBytes) {
-    var steps = new Steps(maxBytes);
+  private List<byte[]> inSteps(Steps steps) {
     dropped.forEach(call -> steps.add(cancel(call)));
     for (Call call : written) {
       Call old = before.get(call.id());
@@ -95,39 +106,43 @@ final class PlanDiff {
     ObjectNode was = CallJson.of(old).set("fields", CallJson.fields(old.fields()));
     ObjectNode set = CallJson.of(call).set("fields", CallJson.fields(call.fields()));
     set.properties().removeIf(field -> field.getValue().equals(was.get(field.getKey())));
+    if (set.isEmpty()) {
+      set.put("berth", call.berth().toString());
+    }
     return CallJson.bytesOf(guarded("amend", old).set("set", set));
   }
 
   /** A call may be given a reused name only by an edit that says which list it has seen. */
   private @Nullable ObjectNode guardOfReused(Parser.Contents seen) {
-    var berths = new HashSet<>(from.reusedBerths());
-    var cranes = new HashSet<>(from.reusedCranes());
     ObjectNode guard = op("equip");
-    if (written.stream().anyMatch(call -> berths.contains(call.berth()))) {
-      guard.set("ifBerths", CallJson.names(seen.equipment().addBerths()));
-    }
-    if (written.stream().flatMap(call -> call.cranes().stream()).anyMatch(cranes::contains)) {
-      guard.set("ifCranes", CallJson.names(seen.equipment().addCranes()));
+    for (Renumbering it : List.of(berths, cranes)) {
+      var marked = new HashSet<>(from.reused(it.kind()));
+      marked.addAll(it.toMark());
+      if (written.stream()
+          .anyMatch(call -> !Collections.disjoint(marked, call.pieces(it.kind())))) {
+        guard.set("if" + listOf(it), CallJson.names(seen.names(it.kind())));
+      }
     }
     return guard.size() > 1 ? guard : null;
   }
 
   /**
-   * New names go last, so a list gets another order by removing names and adding them again. That
-   * takes two operations, since one that did both would pass the names to other pieces.
+   * New names go last, so a list gets another order by removing names and adding them again. An
+   * operation between those two marks the names that pass to other pieces, by doing both.
    */
   private void addEquipping(Steps steps, @Nullable ObjectNode guard) {
     ObjectNode removal = guard != null ? guard : op("equip");
+    ObjectNode marking = op("equip");
     ObjectNode addition = op("equip");
     Op.Equip was = from.equipment();
     Op.Equip wanted = to.equipment();
-    changeList("Berths", was.addBerths(), wanted.addBerths(), removal, addition);
-    changeList("Cranes", was.addCranes(), wanted.addCranes(), removal, addition);
+    changeList(berths, removal, marking, addition);
+    changeList(cranes, removal, marking, addition);
     if (!zoneOf(was).equals(zoneOf(wanted))) {
       addition.put("ifTimeZone", zoneOf(was)).put("timeZone", zoneOf(wanted));
     }
     String ops =
-        Stream.of(removal, addition)
+        Stream.of(removal, marking, addition)
             .filter(op -> op.size() > 1)
             .map(ObjectNode::toString)
             .collect(joining(","));
@@ -140,16 +155,22 @@ final class PlanDiff {
     return quay.timeZone() == null ? "" : quay.timeZone().toString();
   }
 
-  private static void changeList(
-      String kind,
-      List<Utf8Text> was,
-      List<Utf8Text> wanted,
-      ObjectNode removal,
-      ObjectNode addition) {
+  private static String listOf(Renumbering renumbering) {
+    return renumbering.kind() == EquipmentKind.BERTH ? "Berths" : "Cranes";
+  }
+
+  private void changeList(
+      Renumbering renumbering, ObjectNode removal, ObjectNode marking, ObjectNode addition) {
+    String kind = listOf(renumbering);
+    List<Utf8Text> was = from.names(renumbering.kind());
+    List<Utf8Text> wanted = to.names(renumbering.kind());
+    List<Utf8Text> passed = List.copyOf(renumbering.toMark());
     var removed = new ArrayList<Utf8Text>();
     int staying = 0;
     for (Utf8Text name : was) {
-      if (staying < wanted.size() && wanted.get(staying).equals(name)) {
+      if (staying < wanted.size()
+          && wanted.get(staying).equals(name)
+          && !renumbering.toMark().contains(name)) {
         staying++;
       } else {
         removed.add(name);
@@ -161,6 +182,11 @@ final class PlanDiff {
     }
     if (!removed.isEmpty()) {
       removal.set("remove" + kind, CallJson.names(removed));
+    }
+    if (!passed.isEmpty()) {
+      marking.set("if" + kind, CallJson.names(was));
+      marking.set("add" + kind, CallJson.names(passed));
+      marking.set("remove" + kind, CallJson.names(passed));
     }
     if (!added.isEmpty()) {
       addition.set("add" + kind, CallJson.names(added));

@@ -3,6 +3,8 @@ package tessera.jsondoc;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
@@ -44,6 +46,12 @@ record Container(boolean isArray, EntryTree entries, StateHash hash) implements 
   @Nullable Container remove(String token) {
     int index = indexOf(token);
     return index < 0 ? null : of(isArray, entries.remove(index));
+  }
+
+  List<Value> children() {
+    var values = new ArrayList<Value>(entries.count);
+    entries.forEach(entry -> values.add(entry.value()));
+    return values;
   }
 
   /** Gives each member with its name, or each element with its index. */
@@ -97,7 +105,7 @@ record Container(boolean isArray, EntryTree entries, StateHash hash) implements 
    * Parses an array index, or returns -1. Signs and leading zeros are refused so that each element
    * has only one name, which locks rely on.
    */
-  private static int parseIndex(String token, int bound) {
+  static int parseIndex(String token, int bound) {
     boolean isIndex =
         !token.isEmpty()
             && token.length() <= MAX_INDEX_DIGITS

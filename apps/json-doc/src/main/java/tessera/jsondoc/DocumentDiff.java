@@ -1,64 +1,84 @@
 package tessera.jsondoc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.jsondoc.Value.areEqual;
 
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tessera.app.StateHash;
 import tessera.app.Steps;
 
 /**
- * The patches that lead from one document to another. Each value is tested before it is changed. An
- * array's element is tested whole, since another patch may have put a similar one in its place.
+ * The patches that lead from one document to another. Each value is tested before it is changed. So
+ * is whatever tells its place, since another patch may have put a similar value there.
  */
 final class DocumentDiff {
   /** What an operation takes beside its path and its value. */
   private static final int FRAME_BYTES = "{'op':'replace','path':,'value':},".length();
 
-  private final Steps steps;
+  /** A test that only tells a place takes at most this part of a step. */
+  private static final int PLACE_TEST_SHARE = 16;
+
+  private final Steps builder;
+  private final boolean isStrict;
+  private final List<byte[]> steps;
 
   /** The tests that are to share a step with the next change. */
   private final ByteArrayOutputStream tests = new ByteArrayOutputStream();
 
-  private DocumentDiff(int maxStepBytes) {
-    this.steps = new Steps(maxStepBytes);
-  }
+  private boolean lacksTest;
 
-  static List<byte[]> between(Value from, Value to, int maxStepBytes) {
-    var diff = new DocumentDiff(maxStepBytes);
-    diff.change("", from, to);
-    return diff.steps.finish();
-  }
-
-  /** A collision of hashes can be forged, so equal ones prove nothing. */
-  private static boolean areEqual(Value one, Value other) {
-    return one.hash().equals(other.hash()) && Arrays.equals(one.toJson(), other.toJson());
-  }
-
-  private void change(String path, Value old, Value wanted) {
-    if (areEqual(old, wanted)) {
-      return;
+  private DocumentDiff(Value from, Value to, int maxStepBytes, boolean isStrict) {
+    this.builder = new Steps(maxStepBytes, from.size() + to.size());
+    this.isStrict = isStrict;
+    if (!areEqual(from, to)) {
+      change("", from, to, false);
     }
+    this.steps = builder.finish();
+  }
+
+  /** Tests as little as it can, for a board that may long have gone on. */
+  static DocumentDiff sparing(Value from, Value to, int maxStepBytes) {
+    return new DocumentDiff(from, to, maxStepBytes, false);
+  }
+
+  /** Tests each array that changes, and each object that gains a member, as a whole. */
+  static DocumentDiff strict(Value from, Value to, int maxStepBytes) {
+    return new DocumentDiff(from, to, maxStepBytes, true);
+  }
+
+  List<byte[]> steps() {
+    return steps;
+  }
+
+  boolean isGuarded() {
+    return isStrict && !lacksTest && steps.size() <= 1;
+  }
+
+  /** Takes two values that differ, and whether a container around the old one has been tested. */
+  private void change(String path, Value old, Value wanted, boolean isPlaced) {
     if (old instanceof Container was
         && wanted instanceof Container is
         && was.isArray() == is.isArray()) {
       if (is.isArray()) {
-        changeElements(path, valuesOf(was), valuesOf(is));
+        changeElements(path, was, is, isPlaced);
       } else {
-        changeMembers(path, was, is);
+        changeMembers(
+            path, was, is, isPlaced || (isStrict && gains(was, is) && tryTest(path, was)));
       }
     } else {
       test(path, old);
-      put("replace", path, wanted);
+      put("replace", path, path, wanted);
     }
   }
 
-  private void changeMembers(String path, Container was, Container is) {
+  private static boolean gains(Container was, Container is) {
+    var gains = new boolean[1];
+    is.forEachChild((name, unused) -> gains[0] |= was.get(name) == null);
+    return gains[0];
+  }
+
+  private void changeMembers(String path, Container was, Container is, boolean isPlaced) {
     was.forEachChild(
         (name, old) -> {
           if (is.get(name) == null) {
@@ -69,68 +89,54 @@ final class DocumentDiff {
         (name, wanted) -> {
           Value old = was.get(name);
           if (old == null) {
-            put("add", Pointer.below(path, name), wanted);
-          } else {
-            change(Pointer.below(path, name), old, wanted);
+            String place = Pointer.below(path, name);
+            put("add", place, place, wanted);
+          } else if (!areEqual(old, wanted)) {
+            change(Pointer.below(path, name), old, wanted, isPlaced);
           }
         });
   }
 
-  /** Keeps each element that is in turn, and inserts or removes those that only one side has. */
-  private void changeElements(String path, List<Value> was, List<Value> is) {
-    Map<StateHash, Integer> oldLeft = countsOf(was);
-    Map<StateHash, Integer> newLeft = countsOf(is);
-    int index = 0;
-    for (int next = 0; next < was.size() || index < is.size(); ) {
-      Value old = next < was.size() ? was.get(next) : null;
-      Value wanted = index < is.size() ? is.get(index) : null;
-      boolean staysLater = old != null && newLeft.getOrDefault(old.hash(), 0) > 0;
-      boolean comesLater = wanted != null && oldLeft.getOrDefault(wanted.hash(), 0) > 0;
-      String place = path + "/" + index;
-      if (wanted != null && (old == null || (staysLater && !comesLater))) {
-        insert(old == null ? path + "/-" : place, place, old, wanted);
-        old = null;
-      } else if (old != null && (wanted == null || (comesLater && !staysLater))) {
+  private void changeElements(String path, Container was, Container is, boolean isInTested) {
+    var alignment = new Alignment(was.children(), is.children());
+    boolean isPlaced =
+        isInTested || ((isStrict || alignment.needsWholeTest()) && tryTest(path, was));
+    for (Alignment.Difference it : alignment.differences()) {
+      String place = path + "/" + it.index();
+      Value old = it.old();
+      Value wanted = it.wanted();
+      if (old != null && wanted != null) {
+        boolean isWithin = !isPlaced && old instanceof Container && wanted instanceof Container;
+        change(place, old, wanted, isPlaced || (isWithin && identify(place, old)));
+      } else if (old != null) {
         remove(place, old);
-        wanted = null;
-      } else if (old != null && wanted != null && !areEqual(old, wanted)) {
-        changeElement(place, old, wanted);
-      }
-      if (old != null) {
-        oldLeft.merge(old.hash(), -1, Integer::sum);
-        next++;
-      }
-      if (wanted != null) {
-        newLeft.merge(wanted.hash(), -1, Integer::sum);
-        index++;
+      } else if (wanted != null) {
+        Value following = it.following();
+        if (following != null && !isPlaced) {
+          identify(place, following);
+        }
+        put("add", following == null ? path + "/-" : place, place, wanted);
       }
     }
   }
 
-  private void changeElement(String place, Value old, Value wanted) {
-    if (old instanceof Container && wanted instanceof Container) {
-      testIfSmall(place, old);
+  /** Tests an element, and returns true, or else the scalars in it, among which its id will be. */
+  private boolean identify(String place, Value element) {
+    if (tryTest(place, element)) {
+      return true;
+    } else if (element instanceof Container large && !large.isArray()) {
+      var spent = new long[1];
+      large.forEachChild(
+          (name, member) -> {
+            if (member instanceof Scalar && builder.fits(PLACE_TEST_SHARE * spent[0])) {
+              String path = Pointer.below(place, name);
+              spent[0] +=
+                  FRAME_BYTES
+                      + (tryTest(path, member) ? leastBytesOf(path, member) : path.length());
+            }
+          });
     }
-    change(place, old, wanted);
-  }
-
-  private void insert(String target, String place, @Nullable Value following, Value value) {
-    if (following != null) {
-      testIfSmall(place, following);
-    }
-    put("add", target, place, value);
-  }
-
-  private static List<Value> valuesOf(Container array) {
-    var values = new ArrayList<Value>();
-    array.entries().forEach(entry -> values.add(entry.value()));
-    return values;
-  }
-
-  private static Map<StateHash, Integer> countsOf(List<Value> values) {
-    var counts = new HashMap<StateHash, Integer>();
-    values.forEach(value -> counts.merge(value.hash(), 1, Integer::sum));
-    return counts;
+    return false;
   }
 
   private void remove(String path, Value old) {
@@ -138,42 +144,54 @@ final class DocumentDiff {
     addChange(op("remove", path, null));
   }
 
-  private void put(String kind, String path, Value value) {
-    put(kind, path, path, value);
-  }
-
   /** A value that is too large for one step is put there empty, and is then filled. */
   private void put(String kind, String target, String place, Value value) {
-    byte[] op = op(kind, target, value);
-    if (steps.fits(op.length) || !(value instanceof Container large)) {
-      addChange(op);
+    if (value instanceof Container large && !fits(kind, target, value)) {
+      addChange(op(kind, place, Container.of(large.isArray(), EntryTree.EMPTY)));
+      large.forEachChild(
+          (token, child) -> {
+            String below = Pointer.below(place, token);
+            put("add", below, below, child);
+          });
     } else {
-      addChange(op(kind, place, Container.of(large.isArray(), EntryTree.of(List.of()))));
-      large.forEachChild((token, child) -> put("add", Pointer.below(place, token), child));
+      addChange(op(kind, target, value));
     }
   }
 
   /** A value that is too large for one step is tested in parts. */
   private void test(String path, Value old) {
-    byte[] op = op("test", path, old);
-    if (steps.fits(op.length) || !(old instanceof Container large)) {
-      addTest(op);
-    } else {
+    if (old instanceof Container large && !fits("test", path, old)) {
       large.forEachChild((token, child) -> test(Pointer.below(path, token), child));
+    } else {
+      addTest(op("test", path, old));
     }
   }
 
-  /** A test of what only tells the place must not make a small change take several steps. */
-  private void testIfSmall(String path, Value value) {
-    byte[] op = op("test", path, value);
-    if (steps.fits(16L * op.length)) {
-      addTest(op);
+  private boolean fits(String kind, String path, Value value) {
+    return builder.fits(leastBytesOf(path, value)) && builder.fits(op(kind, path, value).length);
+  }
+
+  /** Spares writing out a large value once for each level above it. */
+  private static long leastBytesOf(String path, Value value) {
+    return path.length() + value.size() - (Value.OVERHEAD_BYTES - 1L) * value.values();
+  }
+
+  /** Tests a value that only tells a place, if there is room for that. */
+  private boolean tryTest(String path, Value value) {
+    if (builder.fits(PLACE_TEST_SHARE * leastBytesOf(path, value))) {
+      byte[] op = op("test", path, value);
+      if (builder.fits((long) PLACE_TEST_SHARE * op.length)) {
+        addTest(op);
+        return true;
+      }
     }
+    lacksTest = true;
+    return false;
   }
 
   private void addTest(byte[] op) {
-    if (tests.size() > 0 && !steps.fits(tests.size() + 1L + op.length)) {
-      steps.add(tests.toByteArray());
+    if (tests.size() > 0 && !builder.fits(tests.size() + 1L + op.length)) {
+      builder.add(tests.toByteArray());
       tests.reset();
     } else if (tests.size() > 0) {
       tests.write(',');
@@ -183,7 +201,7 @@ final class DocumentDiff {
 
   private void addChange(byte[] op) {
     addTest(op);
-    steps.add(tests.toByteArray());
+    builder.add(tests.toByteArray());
     tests.reset();
   }
 

@@ -3,12 +3,13 @@ package tessera.jsondoc;
 import java.util.List;
 import java.util.function.Predicate;
 import tessera.app.BadInputException;
-import tessera.app.DiffingApp;
+import tessera.app.Change;
+import tessera.app.MergingApp;
 import tessera.app.SearchingApp;
 import tessera.app.State;
 
 /** The app named {@code json}. Its {@code init} is the document, and an edit is a patch. */
-public final class JsonApp implements DiffingApp, SearchingApp {
+public final class JsonApp implements MergingApp, SearchingApp {
   @Override
   public String name() {
     return "json";
@@ -39,7 +40,26 @@ public final class JsonApp implements DiffingApp, SearchingApp {
 
   @Override
   public List<byte[]> diff(byte[] fromJson, byte[] toJson, int maxStepBytes) {
-    return DocumentDiff.between(rootOf(fromJson), rootOf(toJson), maxStepBytes);
+    return DocumentDiff.sparing(rootOf(fromJson), rootOf(toJson), maxStepBytes).steps();
+  }
+
+  @Override
+  public byte[] blankEdit() {
+    return new byte[] {'[', ']'};
+  }
+
+  @Override
+  public Change overwrite(byte[] presentJson, byte[] toJson, int maxStepBytes) {
+    return new DocumentChange(diff(presentJson, toJson, maxStepBytes), false, new FixedPlaces());
+  }
+
+  @Override
+  public Change merge(byte[] fromJson, byte[] toJson, byte[] presentJson, int maxStepBytes) {
+    Value present = rootOf(presentJson);
+    var places = new FixedPlaces();
+    Value merged = new DocumentMerge(places).of(rootOf(fromJson), rootOf(toJson), present);
+    DocumentDiff diff = DocumentDiff.strict(present, merged, maxStepBytes);
+    return new DocumentChange(diff.steps(), diff.isGuarded(), places);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package tessera.jsondoc;
 
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tessera.app.StateHash;
 
 /**
@@ -29,6 +31,14 @@ sealed interface Value permits Scalar, Container {
   int depth();
 
   void writeTo(ByteArrayOutputStream out);
+
+  /** A collision of hashes can be forged, so equal ones prove nothing. */
+  static boolean areEqual(@Nullable Value one, @Nullable Value other) {
+    if (one == null || other == null) {
+      return one == null && other == null;
+    }
+    return one.hash().equals(other.hash()) && Arrays.equals(one.toJson(), other.toJson());
+  }
 
   default byte[] toJson() {
     var out = new ByteArrayOutputStream();

@@ -3,6 +3,7 @@ package tessera.jsondoc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Random;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.app.DiffTooLargeException;
 import tessera.app.SearchingApp;
 import tessera.app.State;
 
@@ -53,6 +55,37 @@ final class DocumentDiffTest {
     byte[] step = app.diff(bytes(from), bytes(from.replaceFirst("false", "true")), 10_000).get(0);
 
     assertThat(app.create(bytes("[{'id':2,'done':false}]")).apply(step, 1)).isPresent();
+  }
+
+  @Test
+  void aReplacementAmongEqualValuesShiftsNoOther() {
+    byte[] step = app.diff(bytes("[0,0,1,0,0,0,0]"), bytes("[0,0,0,0,0,0,0]"), 10_000).get(0);
+    State week = app.create(bytes("[0,0,1,0,0,4,0]"));
+
+    assertThat(week.apply(step, 1)).isEmpty();
+    assertThat(week.toJson()).isEqualTo(bytes("[0,0,0,0,0,4,0]"));
+  }
+
+  @Test
+  void aLargeElementIsToldByItsScalars() {
+    String east = "{'id':'east','open':%s,'calls':['" + "x".repeat(2_000) + "']}";
+    String from = "[" + east.formatted(false) + "]";
+    byte[] step = app.diff(bytes(from), bytes("[" + east.formatted(true) + "]"), 10_000).get(0);
+
+    assertThat(app.create(bytes(from.replace("[{", "[{'id':'new','open':false},{"))).apply(step, 1))
+        .isPresent();
+  }
+
+  @Test
+  void aDiffThatRepeatsALongPathIsRefusedBeforeItFillsTheHeap() {
+    String numbers = "[" + "7,".repeat(200_000) + "7]";
+    byte[] large = bytes("{'" + "k".repeat(10_000) + "':" + numbers + "}");
+
+    assertThatThrownBy(() -> app.diff(bytes("{}"), large, 1 << 18))
+        .isInstanceOf(DiffTooLargeException.class);
+    assertThatThrownBy(() -> app.diff(large, bytes("{}"), 1 << 18))
+        .isInstanceOf(DiffTooLargeException.class);
+    assertThat(app.diff(bytes("{}"), bytes("{'depths':" + numbers + "}"), 1 << 18)).isNotEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package tessera.server.cli;
 import java.math.BigDecimal;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -10,12 +11,19 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
 
-/** Reads users' JSON, in which a number that a {@code double} would change keeps its text. */
+/**
+ * Reads users' JSON, in which a number that a {@code double} would change keeps its text. A name
+ * that is given twice is an error.
+ */
 final class ExactJson {
   private ExactJson() {}
 
   static JsonNode read(String json) {
-    JsonNode checked = JsonMapper.shared().readTree(json);
+    JsonNode checked =
+        JsonMapper.shared()
+            .reader()
+            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .readTree(json);
     try (JsonParser parser = JsonMapper.shared().createParser(json)) {
       return parser.nextToken() == null ? checked : valueAt(parser);
     }

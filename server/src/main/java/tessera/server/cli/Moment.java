@@ -5,6 +5,7 @@ import java.time.OffsetDateTime;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.server.runtime.StartupException;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The options that name one of a board's states. */
 final class Moment {
@@ -18,6 +19,11 @@ final class Moment {
   @Nullable String asOf;
 
   static long millisOf(String time) {
+    if (time.matches("[1-9][0-9]{0,10}")) {
+      throw new StartupException(
+          "%s would be before 1974, since times are Unix milliseconds; for seconds, add 000"
+              .formatted(time));
+    }
     try {
       return time.matches("[0-9]{1,18}")
           ? Long.parseLong(time)
@@ -32,6 +38,11 @@ final class Moment {
 
   boolean isPresent() {
     return seq == null && asOf == null;
+  }
+
+  /** Adds it to a side of a diff. */
+  ObjectNode of(ObjectNode side) {
+    return side.put("seq", seq).put("asOf", asOf == null ? null : (Long) millisOf(asOf));
   }
 
   /** Returns its parameters of a URL, each with an ampersand after it. */

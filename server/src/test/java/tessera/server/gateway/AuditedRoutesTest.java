@@ -28,6 +28,7 @@ final class AuditedRoutesTest {
           "/v1/boards/north/revert",
           "/v1/reads",
           "/v1/diffs",
+          "/v1/previews",
           "/v1/changes",
           "/v1/ok-to-stop");
 

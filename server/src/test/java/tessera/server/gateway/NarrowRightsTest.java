@@ -80,6 +80,7 @@ final class NarrowRightsTest {
       String body =
           switch (path) {
             case "/v1/reads" -> "{'boards':['north']}";
+            case "/v1/previews" -> "{'undo':{'board':'north','seq':1}}";
             case "/v1/diffs" -> "{'from':{'board':'north'},'to':{'board':'north'}}";
             default -> "{'client':'c','n':1,'boards':{'north':[]}}";
           };

@@ -147,6 +147,7 @@ final class SecurityConfigTest {
         String body =
             switch (path) {
               case "/v1/reads" -> "{'boards':['north']}";
+              case "/v1/previews" -> "{'board':'north','to':{'state':{}}}";
               case "/v1/diffs" -> "{'from':{'board':'north'},'to':{'state':{}}}";
               default -> "{'client':'c','n':1,'boards':{'north':[]}}";
             };

@@ -63,6 +63,7 @@ class OpenApiTest {
     expect(409, "GET", "/v1/boards/doc?seq=99", "");
     expect(200, "GET", "/v1/boards/doc/history?since=0&item=/a", "");
     expect(200, "POST", "/v1/diffs", "{'from': {'board': 'doc'}, 'to': {'state': [1]}}");
+    expect(200, "POST", "/v1/previews", "{'undo': {'board': 'doc', 'seq': 1}}");
     String revert = "{'client': 'r', 'n': %d, 'toSeq': 0, 'ifSeq': 1}";
     expect(200, "POST", "/v1/boards/doc/revert", revert.formatted(1));
     expect(409, "POST", "/v1/boards/doc/revert", revert.formatted(2));

@@ -133,6 +133,10 @@ final class PastAndDiffsTest {
         .isEqualTo("changed");
     assertThat(post("/v1/boards/back/revert", "{'client':'r','n':3,'toSeq':1,'ifSeq':3}").code())
         .isEqualTo(200);
+    assertThat(
+            post("/v1/boards/back/revert", "{'client':'r','n':4,'toSeq':1,'ifSeq':1}")
+                .field("reason"))
+        .isEqualTo("changed");
     assertThat(get("back").at("/state/calls/a/version").asLong()).isEqualTo(3);
 
     assertThat(command("board", "revert", "back", "--seq=2")).contains("Nothing was done");

@@ -1,20 +1,17 @@
 package tessera.server.gateway.http;
 
-import static java.util.Objects.requireNonNull;
 import static tessera.server.gateway.json.ClientRequest.ABSENT;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import tessera.api.Answer;
 import tessera.api.Event;
 import tessera.api.PastRequest;
 import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.app.BadInputException;
-import tessera.app.DiffingApp;
+import tessera.app.Change;
 import tessera.app.TabularApp;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.json.ClientRequest;
@@ -31,11 +28,13 @@ final class DiffRoutes {
   private final HttpRoutes.Exchange exchange;
   private final RequestValidator bearer;
   private final Errand errand;
+  private final StateComparer states;
 
   private DiffRoutes(HttpRoutes.Exchange exchange) {
     this.exchange = exchange;
     this.bearer = exchange.bearer();
     this.errand = exchange.beginErrand();
+    this.states = new StateComparer(errand, bearer);
   }
 
   static void diff(HttpRoutes.Exchange exchange) {
@@ -47,70 +46,18 @@ final class DiffRoutes {
   }
 
   private void diff(DiffRequest request) {
-    DiffRequest.Side to = request.to();
-    PastRequest first = stateOf(request.from());
-    PastRequest second = to.board == null ? null : stateOf(to);
-    if (request.timeoutMillis() != ABSENT) {
-      exchange.message().timeoutMillis = request.timeoutMillis();
-      RequestValidator.timeoutMillis(exchange.message());
-    }
+    DiffRequest.Side side = request.from();
+    PastRequest first = bearer.stateOf(side.board, side.seq, side.asOf);
+    errand.setTimeout(request.timeoutMillis());
     errand.ask(
         first,
         Answer.Past.class,
-        from -> {
-          Consumer<List<byte[]>> show = steps -> showSteps(from.seq(), steps);
-          if (second != null) {
-            errand.ask(second, Answer.Past.class, other -> compare(from, other, show));
-          } else if (to.csv != null) {
-            compareWithTable(from, to.csv, show);
-          } else {
-            compare(from, requireNonNull(to.stateJson), show);
-          }
-        });
-  }
-
-  private PastRequest stateOf(DiffRequest.Side side) {
-    return bearer.stateOf(side.board, side.seq, side.asOf);
-  }
-
-  private void compare(Answer.Past from, Answer.Past to, Consumer<List<byte[]>> then) {
-    if (!from.app().equals(to.app())) {
-      throw Errand.notPossible(from.board() + " and " + to.board() + " have different apps");
-    }
-    compare(from, to.stateJson(), then);
-  }
-
-  private void compare(Answer.Past from, byte[] toJson, Consumer<List<byte[]>> then) {
-    errand.withApp(
-        from.app(),
-        DiffingApp.class,
-        "diffs",
-        app ->
-            errand.compute(
-                (long) from.stateJson().length + toJson.length,
-                () ->
-                    judgingTo(() -> app.diff(from.stateJson(), toJson, DiffRequest.MAX_STEP_BYTES)),
-                then));
-  }
-
-  private void compareWithTable(Answer.Past from, String csv, Consumer<List<byte[]>> then) {
-    errand.withApp(
-        from.app(),
-        TabularApp.class,
-        "tables",
-        app ->
-            errand.compute(
-                (long) from.stateJson().length + csv.length(),
-                () -> judgingTo(() -> app.withCsv(from.stateJson(), csv)),
-                toJson -> compare(from, toJson, then)));
-  }
-
-  private static <T> T judgingTo(Supplier<T> work) {
-    try {
-      return work.get();
-    } catch (BadInputException e) {
-      throw RequestDeniedException.malformed(String.valueOf(e.getMessage()));
-    }
+        from ->
+            states.resolve(
+                from,
+                request.to(),
+                (toJson, unused) ->
+                    states.overwrite(from, toJson, it -> showSteps(from.seq(), it.steps()))));
   }
 
   private void showSteps(long fromSeq, List<byte[]> steps) {
@@ -137,49 +84,39 @@ final class DiffRoutes {
   }
 
   private void revert(String board, ClientRequest message, Request.Edit blank) {
-    long after = Math.min(message.toSeq, message.ifSeq);
-    long last = Math.max(message.toSeq, message.ifSeq);
-    Consumer<List<byte[]>> send = steps -> send(board, blank, steps);
-    errand.ask(
-        new PastRequest.AtSeq(board, message.ifSeq),
-        Answer.Past.class,
+    states.read(
+        board,
+        message.ifSeq,
         from ->
-            errand.ask(
-                new PastRequest.AtSeq(board, message.toSeq),
-                Answer.Past.class,
+            states.read(
+                board,
+                message.toSeq,
                 to ->
-                    unlessRisky(
-                        board, message.force ? last : after, last, () -> compare(from, to, send))));
+                    states.overwrite(
+                        from,
+                        to.stateJson(),
+                        change ->
+                            unlessRisky(
+                                board,
+                                message,
+                                change,
+                                () -> send(board, blank, change.steps())))));
   }
 
-  /** Reverting one board's part of a move loses or doubles a ship. */
-  private void unlessRisky(String board, long after, long last, Runnable then) {
-    if (after >= last) {
-      then.run();
-      return;
-    } else if (last - after > PastRequest.Filter.MAX_EXAMINED) {
-      throw needsForce(
-          "over 100,000 edits, or a loss or a restore, lie between, and may include moves");
-    }
-    var moves =
-        new PastRequest.Filter(
-            board, after, 1, PastRequest.OPEN, PastRequest.OPEN, "", "", true, null);
-    errand.ask(
-        moves,
-        Answer.Edits.class,
-        page -> {
-          Event.Edit move = page.events().isEmpty() ? null : page.events().get(0);
-          if (move != null && move.seq() <= last) {
-            throw needsForce(
-                "edit %d is a move with %s, and reverting half of it loses or doubles a ship"
-                    .formatted(move.seq(), String.join(", ", move.with())));
+  private void unlessRisky(String board, ClientRequest message, Change change, Runnable then) {
+    long last = Math.max(message.toSeq, message.ifSeq);
+    long after = message.force ? last : Math.min(message.toSeq, message.ifSeq);
+    var check = new HistoryCheck(errand, change);
+    check.findMovesInRevert(
+        board,
+        after,
+        last,
+        () -> {
+          if (!check.warnings().isEmpty()) {
+            throw Errand.notPossible(check.warnings().get(0) + "; it takes \"force\"");
           }
-          unlessRisky(board, page.next() == Answer.Edits.END ? last : page.next(), last, then);
+          then.run();
         });
-  }
-
-  private static RequestDeniedException needsForce(String why) {
-    return Errand.notPossible(why + "; it takes \"force\"");
   }
 
   private void send(String board, Request.Edit blank, List<byte[]> steps) {
@@ -188,12 +125,23 @@ final class DiffRoutes {
           Answer.Invalid.Reason.TOO_LARGE,
           "this revert takes " + steps.size() + " edits; send the steps of POST /v1/diffs");
     } else if (steps.isEmpty()) {
-      var unchanged = new Answer.Confirmed(Map.of(board, blank.ifSeq()));
-      exchange.respond(HttpResponses.of(new Reply(unchanged, null)));
+      states.read(board, ABSENT, present -> confirmUnchanged(present, blank.ifSeq()));
     } else {
       var part = new Request.Part(board, steps.get(0)).onlyAt(blank.ifSeq());
       errand.finishWith(blank.withParts(List.of(part)));
     }
+  }
+
+  private void confirmUnchanged(Answer.Past present, long ifSeq) {
+    Answer answer =
+        present.seq() == ifSeq
+            ? new Answer.Confirmed(Map.of(present.board(), ifSeq))
+            : new Answer.Rejected(
+                present.board(),
+                present.seq(),
+                "changed",
+                "the board is at seq " + present.seq() + ", not " + ifSeq);
+    exchange.respond(HttpResponses.of(new Reply(answer, null)));
   }
 
   /** Answers a read of the present or the past with a table. */

@@ -13,6 +13,7 @@ import tessera.app.App;
 import tessera.guard.GuardedApp;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.connection.ServiceBridge;
+import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
 
 /**
@@ -34,17 +35,51 @@ final class Errand {
     return Math.max(1, RequestValidator.timeoutMillis(exchange.message()) - spentMillis);
   }
 
+  /** Takes the timeout of a body that its route has read by itself, unless that has none. */
+  void setTimeout(long millis) {
+    if (millis != ClientRequest.ABSENT) {
+      exchange.message().timeoutMillis = millis;
+      RequestValidator.timeoutMillis(exchange.message());
+    }
+  }
+
+  boolean isHalfSpent() {
+    return 2 * leftMillis() < RequestValidator.timeoutMillis(exchange.message());
+  }
+
   /** Submits a request, and goes on if its answer is of the expected type. */
   <T extends Answer> void ask(Request request, Class<T> expected, Consumer<T> then) {
-    Consumer<Reply> next =
+    ask(request, expected, then, exchange::refuse);
+  }
+
+  /** Like {@link #ask}, but goes on in another way if the history no longer has the answer. */
+  <T extends Answer> void askUnlessGone(
+      Request request, Class<T> expected, Consumer<T> then, Runnable ifGone) {
+    ask(
+        request,
+        expected,
+        then,
         reply -> {
-          if (expected.isInstance(reply.answer())) {
-            step(then).accept(expected.cast(reply.answer()));
+          if (reply.answer() instanceof Answer.Invalid it
+              && it.reason() == Answer.Invalid.Reason.GONE) {
+            ifGone.run();
           } else {
             exchange.refuse(reply);
           }
+        });
+  }
+
+  private <T extends Answer> void ask(
+      Request request, Class<T> expected, Consumer<T> then, Consumer<Reply> otherwise) {
+    Consumer<Reply> next =
+        reply -> {
+          if (expected.isInstance(reply.answer())) {
+            then.accept(expected.cast(reply.answer()));
+          } else {
+            otherwise.accept(reply);
+          }
         };
-    exchange.charged(charge -> bridge.submit(request, leftMillis(), charge, next));
+    exchange.charged(charge -> bridge.submit(request, leftMillis(), charge, step(next)));
   }
 
   /** Submits the last request, whose reply is the errand's. */

@@ -121,6 +121,7 @@ public final class HttpRoutes {
           new Route(PUT, "/v1/boards/([^/]*)/retention", RequestKind.RETAIN, Exchange::retain),
           new Route(POST, "/v1/boards/([^/]*)/revert", RequestKind.REVERT, DiffRoutes::revert),
           new Route(POST, "/v1/diffs", RequestKind.DIFF, DiffRoutes::diff),
+          new Route(POST, "/v1/previews", RequestKind.PREVIEW, PreviewRoute::preview),
           new Route(POST, CUT_PATH, RequestKind.CUT, Exchange::cut),
           new Route(POST, "/v1/init", RequestKind.INIT, Exchange::init),
           new Route(POST, "/v1/archival", RequestKind.ARCHIVAL, Exchange::archival),

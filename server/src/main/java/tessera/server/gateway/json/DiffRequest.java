@@ -33,10 +33,9 @@ public record DiffRequest(Side from, Side to, long timeoutMillis) {
     var json = new JsonScanner(body);
     var sides = new HashMap<String, Side>();
     var timeoutMillis = new long[] {ABSENT};
-    readObject(
+    readBody(
         json,
-        "the request",
-        RequestKind.DIFF.fields(),
+        RequestKind.DIFF,
         name -> {
           if (name.equals("timeoutMs")) {
             timeoutMillis[0] = count(json, name);
@@ -46,18 +45,23 @@ public record DiffRequest(Side from, Side to, long timeoutMillis) {
         });
     Side from = sides.get("from");
     Side to = sides.get("to");
-    if (json.peek() != JsonScanner.END) {
-      throw malformed("send one JSON value, with nothing after it");
-    } else if (from == null || to == null) {
+    if (from == null || to == null) {
       throw malformed(
           "a diff needs \"from\" and \"to\", such as {\"board\": \"north\", \"seq\": 41}");
     }
     return new DiffRequest(from, to, timeoutMillis[0]);
   }
 
-  private static Side sideAt(JsonScanner json, String which) {
+  static void readBody(JsonScanner json, RequestKind kind, Consumer<String> readField) {
+    readObject(json, "the request", kind.fields(), readField);
+    if (json.peek() != JsonScanner.END) {
+      throw malformed("send one JSON value, with nothing after it");
+    }
+  }
+
+  static Side sideAt(JsonScanner json, String which) {
     var side = new Side();
-    boolean isFrom = which.equals("from");
+    boolean isFrom = !which.equals("to");
     readObject(
         json,
         '"' + which + '"',
@@ -103,14 +107,14 @@ public record DiffRequest(Side from, Side to, long timeoutMillis) {
     }
   }
 
-  private static String string(JsonScanner json, String name) {
+  static String string(JsonScanner json, String name) {
     if (json.peek() != '"') {
       throw malformed('"' + name + "\" must be a string");
     }
     return json.string();
   }
 
-  private static long count(JsonScanner json, String name) {
+  static long count(JsonScanner json, String name) {
     long count = json.isAtNumber() ? json.count() : ABSENT;
     if (count < 0) {
       throw malformed('"' + name + "\" must be a whole number, 0 or more");

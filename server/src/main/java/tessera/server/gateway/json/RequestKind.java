@@ -17,6 +17,7 @@ public enum RequestKind {
   EDIT("client n at settled follows retries sentIn era ifSeq boards", ""),
   READ("", "atLeast era sha256 seq asOf format"),
   DIFF("from to", ""),
+  PREVIEW("board to undo copy apply", ""),
   REVERT("client n at toSeq ifSeq force", ""),
   CUT("boards sha256", "sha256"),
   HISTORY("", "after era limit since until subject item"),
@@ -126,12 +127,14 @@ public enum RequestKind {
 
   /** Returns whether its route reads the body by itself, since that is no {@link ClientRequest}. */
   public boolean hasOwnBody() {
-    return this == ARCHIVAL || this == LABEL || this == DIFF || this == CHANGES;
+    return this == ARCHIVAL || this == LABEL || this == DIFF || this == PREVIEW || this == CHANGES;
   }
 
   /** Returns the size of the largest body that it takes. */
   public int maxBytes() {
-    return this == DIFF || this == CHANGES ? MAX_LARGE_BYTES : ClientRequest.MAX_BYTES;
+    return this == DIFF || this == PREVIEW || this == CHANGES
+        ? MAX_LARGE_BYTES
+        : ClientRequest.MAX_BYTES;
   }
 
   /** Checks the fields of a body that the route {@link #hasOwnBody reads by itself}. */

@@ -1,0 +1,203 @@
+package tessera.server.gateway.http;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Answer;
+import tessera.api.Event;
+import tessera.api.PastRequest;
+import tessera.app.Change;
+
+/**
+ * Reads the edits that a prepared change passes over. It is the one rule against half a move: a
+ * change gets a warning if it brings back what a move took away, or takes away what a move brought,
+ * or repeats one board's part of a move. Every warning needs its user's explicit consent.
+ */
+final class HistoryCheck {
+  private static final int MAX_WARNINGS = 1_000;
+
+  /**
+   * A board's edits after one {@code seq}, up to another.
+   *
+   * @param isOwn whether the change stands for these edits
+   * @param counts leaves out edits that do not matter
+   */
+  record Span(String board, long after, long last, boolean isOwn, Predicate<Event.Edit> counts) {
+    static Span of(String board, long after, long last) {
+      return new Span(board, after, last, false, edit -> true);
+    }
+  }
+
+  private final Errand errand;
+  private final Change change;
+  private final List<String> warnings = new ArrayList<>();
+
+  HistoryCheck(Errand errand, Change change) {
+    this.errand = errand;
+    this.change = change;
+  }
+
+  List<String> warnings() {
+    return warnings;
+  }
+
+  /** A revert takes back all that lies between, so any move there counts, whatever it has done. */
+  void findMovesInRevert(String board, long after, long last, Runnable then) {
+    if (last - after > PastRequest.Filter.MAX_EXAMINED) {
+      warnings.add(
+          "over 100,000 edits, or a loss or a restore, lie between, and may include moves");
+      then.run();
+    } else {
+      findMoves(Span.of(board, after, last), true, then);
+    }
+  }
+
+  void findMoves(Span span, Runnable then) {
+    if (change.mayHalveMoves()) {
+      findMoves(span, false, then);
+    } else {
+      then.run();
+    }
+  }
+
+  private void findMoves(Span span, boolean countsAll, Runnable then) {
+    var moves = new Moves(span);
+    walk(
+        span,
+        true,
+        moves::add,
+        why -> warnings.add(why + ", so this may take back half of a move"),
+        () -> {
+          moves.report(countsAll);
+          then.run();
+        });
+  }
+
+  /** Refuses the change if an edit has shifted what it has found by its place. */
+  void requireNoShifts(Span span, Runnable then) {
+    if (!change.reliesOnPlaces()) {
+      then.run();
+      return;
+    }
+    walk(
+        span,
+        false,
+        edit ->
+            change
+                .shiftIn(edit.opsJson(), span.isOwn())
+                .ifPresent(
+                    what -> {
+                      throw Errand.notPossible(
+                          "edit %d of %s %s".formatted(edit.seq(), span.board(), what));
+                    }),
+        why -> {
+          throw Errand.notPossible(why + ", so an array's elements may have been shifted");
+        },
+        then);
+  }
+
+  private void walk(
+      Span span,
+      boolean isMovesOnly,
+      Consumer<Event.Edit> visit,
+      Consumer<String> onUnread,
+      Runnable then) {
+    Consumer<String> giveUp = onUnread.andThen(unused -> then.run());
+    if (span.after() >= span.last()) {
+      then.run();
+      return;
+    } else if (errand.isHalfSpent()) {
+      giveUp.accept("the history of " + span.board() + " could not be read in time");
+      return;
+    }
+    long open = PastRequest.OPEN;
+    errand.askUnlessGone(
+        new PastRequest.Filter(
+            span.board(), span.after(), Integer.MAX_VALUE, open, open, "", "", isMovesOnly, null),
+        Answer.Edits.class,
+        page -> {
+          List<Event.Edit> edits =
+              page.events().stream().filter(it -> it.seq() <= span.last()).toList();
+          long next = page.next() == Answer.Edits.END ? span.last() : page.next();
+          var rest = new Span(span.board(), next, span.last(), span.isOwn(), span.counts());
+          errand.compute(
+              workOn(edits),
+              () -> {
+                edits.stream().filter(span.counts()).forEach(visit);
+                return rest;
+              },
+              it -> walk(it, isMovesOnly, visit, onUnread, then));
+        },
+        () -> giveUp.accept("the history of " + span.board() + " lacks some edits"));
+  }
+
+  private long workOn(List<Event.Edit> edits) {
+    return edits.isEmpty()
+        ? 0
+        : edits.stream().mapToLong(it -> it.opsJson().length).sum()
+            + change.steps().stream().mapToLong(it -> it.length).sum();
+  }
+
+  /** The harm to each item, by the last move of it. */
+  private final class Moves {
+    private final Span span;
+    private final Map<String, String> harms = new LinkedHashMap<>();
+    private Event.@Nullable Edit first;
+    private boolean hasMore;
+
+    Moves(Span span) {
+      this.span = span;
+    }
+
+    void add(Event.Edit move) {
+      if (first == null) {
+        first = move;
+      }
+      change
+          .harmTo(move.opsJson(), span.isOwn())
+          .forEach(
+              (item, harm) -> {
+                harms.remove(item);
+                if (harm != Change.Harm.NONE && harms.size() < MAX_WARNINGS) {
+                  harms.put(item, describe(move, item, harm));
+                } else {
+                  hasMore |= harm != Change.Harm.NONE;
+                }
+              });
+    }
+
+    private String describe(Event.Edit move, String item, Change.Harm harm) {
+      String others = String.join(" or ", move.with());
+      boolean hasArrived = (harm == Change.Harm.DOUBLES) == span.isOwn();
+      String way =
+          harm == Change.Harm.DOUBLES_OR_LOSES
+              ? "between " + span.board() + " and " + others
+              : hasArrived
+                  ? "from " + others + " to " + span.board()
+                  : "from " + span.board() + " to " + others;
+      String result =
+          switch (harm) {
+            case DOUBLES -> "put it on two boards";
+            case LOSES -> "leave it on no board";
+            default -> "lose or double it";
+          };
+      return "edit %d of %s moved %s %s, so this may %s"
+          .formatted(move.seq(), span.board(), item, way, result);
+    }
+
+    void report(boolean countsAll) {
+      warnings.addAll(harms.values());
+      if (hasMore) {
+        warnings.add("still more has been moved to or from " + span.board());
+      } else if (countsAll && harms.isEmpty() && first != null) {
+        warnings.add(
+            "edit %d of %s is a move with %s, of which this takes back only half"
+                .formatted(first.seq(), span.board(), String.join(", ", first.with())));
+      }
+    }
+  }
+}
