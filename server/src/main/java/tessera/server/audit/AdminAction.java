@@ -31,8 +31,11 @@ public record AdminAction(
   /** The HTTP header with {@link #command}. */
   public static final String COMMAND_HEADER = "X-Tessera-Command";
 
+  static final String LABEL = "label";
   private static final String BACKUP = "backup-or-restore";
-  private static final int MAX_DETAILS_CHARS = 4_096;
+
+  /** It has room for the longest change of labels. */
+  private static final int MAX_DETAILS_CHARS = 10 << 10;
 
   public AdminAction {
     details = details.substring(0, Math.min(details.length(), MAX_DETAILS_CHARS));
@@ -105,7 +108,7 @@ public record AdminAction(
           new AdminAction(subject, order.isDeleted() ? "delete" : "undelete", order.board(), "");
     } else if (request instanceof CatalogRequest.Relabel change) {
       String details = "set=" + new TreeMap<>(change.set()) + " removed=" + change.removed();
-      action = new AdminAction(subject, "label", change.board(), details);
+      action = new AdminAction(subject, LABEL, change.board(), details);
     } else if (request instanceof Command.Resize resize) {
       action = new AdminAction(subject, "resize", resize.board(), "replicas=" + resize.replicas());
     } else if (request instanceof Request.Retention retention && retention.isChange()) {
@@ -114,6 +117,8 @@ public record AdminAction(
               ? "days=" + retention.days()
               : "requireAt=" + retention.requireAt();
       action = new AdminAction(subject, "retain", retention.board(), details);
+    } else if (request instanceof BackupRequest.Retain retain && retain.days() != 0) {
+      action = new AdminAction(subject, "retain", retain.board(), "days=" + retain.days());
     } else if (request instanceof Command.Drain drain) {
       action = new AdminAction(subject, "drain", drain.server().name(), "");
     } else if (request instanceof Command.Undrain undrain) {

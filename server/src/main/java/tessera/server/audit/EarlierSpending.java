@@ -16,17 +16,19 @@ final class EarlierSpending {
   private final String server;
   private final String ownRun;
   private final JournalStore store;
+  private final RecordRations rations;
   private final long startMillis;
   private final Map<String, Long> bytesBySubject = new HashMap<>();
 
-  EarlierSpending(Member self, JournalStore store, Clock clock) {
+  EarlierSpending(Member self, JournalStore store, RecordRations rations, Clock clock) {
+    this.rations = rations;
     this.server = self.server().name();
     this.ownRun = HexFormat.of().toHexDigits(self.incarnation());
     this.store = store;
     this.startMillis = clock.wallMillis();
   }
 
-  void chargeTo(RecordRations rations) {
+  void charge() {
     read(Cursor.START, () -> bytesBySubject.forEach(rations::spendUpToLimit));
   }
 
@@ -44,7 +46,7 @@ final class EarlierSpending {
         });
   }
 
-  /** A request pays for itself and its outcome, and is refunded if it has had an effect. */
+  /** A request pays for itself and its outcome, and a success may be refunded. */
   private void count(byte[] json) {
     AuditEntry entry = JsonMapper.shared().readValue(json, AuditEntry.class);
     if (server.equals(entry.server())
@@ -54,7 +56,8 @@ final class EarlierSpending {
       if (entry.status().equals(AuditEntry.REQUESTED)) {
         bytesBySubject.merge(entry.subject(), bytes, Long::sum);
       } else if (entry.status().equals(AuditEntry.DONE)) {
-        bytesBySubject.merge(entry.subject(), -bytes, Long::sum);
+        bytesBySubject.merge(
+            entry.subject(), -rations.freePartOf(entry.action(), entry.target(), bytes), Long::sum);
       }
     }
   }

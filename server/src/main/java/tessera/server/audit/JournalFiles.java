@@ -3,6 +3,7 @@ package tessera.server.audit;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -214,6 +215,30 @@ final class JournalFiles {
       }
     }
     return Map.copyOf(damagedAt);
+  }
+
+  /**
+   * Copies each run of sound lines that follows damage into a journal of its own, which can be
+   * passed on. Its id depends only on where the run begins, so all holders make the same journal.
+   */
+  void salvage(long journal) throws IOException {
+    long runStart = -1;
+    long runEnd = -1;
+    Cursor next =
+        damagedAt.containsKey(journal) ? new Cursor(journal, damagedAt.get(journal)) : null;
+    while (next != null && next.journal() == journal) {
+      Page page = pageOfOneJournal(next);
+      for (Span span : page.spans()) {
+        if (span.isSound()) {
+          runStart = span.from() == runEnd ? runStart : span.from();
+          runEnd = span.to();
+          long run = Hashing.xxh3_64().hashLongLongToLong(journal, runStart);
+          byte[] lines = readUnchecked(journal, span.from(), (int) (runEnd - span.from()));
+          append(run, span.from() - runStart, lines, false);
+        }
+      }
+      next = page.next();
+    }
   }
 
   int reservedBytes() {

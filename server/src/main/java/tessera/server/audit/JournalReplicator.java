@@ -87,6 +87,7 @@ final class JournalReplicator implements Links.Receiver, AuditCopies {
     this.refill = new JournalRefill(fleet, server -> peerOf(server).askForCopiesLeft(), clock);
     links.register(Links.Protocol.AUDIT, this);
     store.onDamage(this::askAgainFor);
+    store.onSalvaged(() -> unsettled.addAll(store.journals()));
     store.open(
         () -> {
           isOpen = true;
@@ -167,11 +168,13 @@ final class JournalReplicator implements Links.Receiver, AuditCopies {
       JournalPeer peer = peerOf(from);
       // A new disk must not wait for ever for a journal that stays unreadable. This server keeps
       // it.
-      Map<Long, Long> awaited = new HashMap<>(isOpen ? peer.lengthsWhenAsked(lengths()) : Map.of());
+      boolean isListed = isOpen && !store.hasStrandedRecords();
+      Map<Long, Long> awaited =
+          new HashMap<>(isListed ? peer.lengthsWhenAsked(lengths()) : Map.of());
       awaited
           .keySet()
           .removeIf(journal -> peers.values().stream().anyMatch(it -> it.cannotBeSent(journal)));
-      boolean isDone = isOpen && areCopied(awaited, from::equals);
+      boolean isDone = isListed && areCopied(awaited, from::equals);
       peer.send(new JournalMessage.Holds(JournalMessage.COPIES_LEFT, isDone ? 0 : 1));
     } else if (message.equals(new JournalMessage.Holds(JournalMessage.COPIES_LEFT, 0))) {
       refill.onFinished(from);
@@ -187,6 +190,7 @@ final class JournalReplicator implements Links.Receiver, AuditCopies {
   public boolean arePassedOn() {
     Map<Long, Long> lengths = lengths();
     return store.hasReadAll()
+        && !store.hasStrandedRecords()
         && !isCutOff()
         && areCopied(lengths, server -> false)
         && lengths.entrySet().stream().noneMatch(it -> isOnlyHere(it.getKey(), it.getValue()));

@@ -25,6 +25,9 @@ final class JournalStore {
 
   private static final long RECHECK_NANOS = SECONDS.toNanos(30);
 
+  /** How long peers have to mend a damaged line, before the lines after it are salvaged. */
+  private static final long MENDING_NANOS = SECONDS.toNanos(10);
+
   private record Found(boolean isComplete, Map<Long, Long> lengths) {}
 
   private interface Operation<T> {
@@ -38,6 +41,12 @@ final class JournalStore {
   private final Map<Long, Long> lengths = new HashMap<>();
 
   private Map<Long, Long> damage = Map.of();
+
+  /** The length that each damaged journal had when it was last salvaged. */
+  private final Map<Long, Long> salvaged = new HashMap<>();
+
+  private boolean isSalvaging;
+  private Runnable salvageListener = () -> {};
   private LongConsumer damageListener = journal -> {};
 
   /** Owned by the files' thread. */
@@ -102,7 +111,57 @@ final class JournalStore {
             journal ->
                 found.getOrDefault(journal, 0L) < known.getOrDefault(journal, Long.MAX_VALUE))
         .sorted()
-        .forEach(damageListener::accept);
+        .forEach(
+            journal -> {
+              salvaged.remove(journal);
+              damageListener.accept(journal);
+            });
+  }
+
+  /** Returns whether there may be sound records behind damage, which cannot be passed on yet. */
+  boolean hasStrandedRecords() {
+    return !stranded().isEmpty();
+  }
+
+  private Map<Long, Long> stranded() {
+    var stranded = new HashMap<Long, Long>();
+    for (long journal : damage.keySet()) {
+      long length = lengths.getOrDefault(journal, 0L);
+      if (salvaged.getOrDefault(journal, 0L) < length) {
+        stranded.put(journal, length);
+      }
+    }
+    return stranded;
+  }
+
+  /** Sets the listener that is told when stranded records have been put into new journals. */
+  void onSalvaged(Runnable listener) {
+    salvageListener = listener;
+  }
+
+  private void salvageLater() {
+    if (!isSalvaging && hasStrandedRecords()) {
+      isSalvaging = true;
+      clock.timer(this::salvage).setAfter(MENDING_NANOS);
+    }
+  }
+
+  private void salvage() {
+    Map<Long, Long> stranded = stranded();
+    run(
+        () -> {
+          for (long journal : stranded.keySet()) {
+            files.salvage(journal);
+          }
+          return Map.copyOf(files.lengths());
+        },
+        false,
+        found -> {
+          found.forEach(this::noteLength);
+          salvaged.putAll(stranded);
+          isSalvaging = false;
+          salvageListener.run();
+        });
   }
 
   void append(long journal, long offset, byte[] bytes, boolean isOwn, Runnable synced) {
@@ -181,6 +240,7 @@ final class JournalStore {
                   noteDamage(damaged);
                   done.accept(result);
                   emptyReserve();
+                  salvageLater();
                 });
           } catch (IOException e) {
             protocolThread.execute(

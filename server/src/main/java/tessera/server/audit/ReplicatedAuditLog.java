@@ -144,7 +144,7 @@ public final class ReplicatedAuditLog implements AuditLog {
         new LocalJournals(
             self.incarnation(), store, () -> copyTimer.setWithin(0), this::onNewJournal);
     this.replicator = new JournalReplicator(journals, store, fleet, links, clock, this::onCopied);
-    new EarlierSpending(self, store, clock).chargeTo(rations);
+    new EarlierSpending(self, store, rations, clock).charge();
   }
 
   AuditCopies copies() {
@@ -177,7 +177,8 @@ public final class ReplicatedAuditLog implements AuditLog {
       return new Reply(
           new Answer.Refused(Answer.Refused.Reason.NO_MAJORITY, why, RETRY_AFTER_MILLIS), null);
     } else if (action.isRationed() && rations.isSpent(action.subject())) {
-      return refusal("too many of this subject's requests have changed nothing; slow down");
+      return refusal(
+          "too many of this subject's requests have changed nothing, or the same boards again; slow down");
     }
     return null;
   }
@@ -253,7 +254,8 @@ public final class ReplicatedAuditLog implements AuditLog {
       entry.outcome = DONE;
       append(entry.id, action, DONE);
       if (action.isRationed()) {
-        rations.spend(action.subject(), -entry.bytes);
+        rations.spend(
+            action.subject(), -rations.freePartOf(action.action(), action.target(), entry.bytes));
       }
     }
   }

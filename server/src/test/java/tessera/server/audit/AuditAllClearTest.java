@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,26 @@ class AuditAllClearTest {
 
     for (String name : new String[] {"a", "b", "c"}) {
       assertThat(refill(name).requestedTargets()).hasSize(ACTIONS);
+    }
+  }
+
+  @Test
+  void norDoTheyIfALineIsDamagedInEveryCopy() throws IOException {
+    cluster.network.runMillis(10_000);
+    for (String name : new String[] {"a", "b", "c"}) {
+      Path folder = requireNonNull(cluster.servers.get(name)).folder;
+      try (Stream<Path> files = Files.list(folder)) {
+        for (Path file : files.filter(it -> it.toString().endsWith(".audit")).toList()) {
+          String text = Files.readString(file);
+          Files.writeString(
+              file, text.replace("board-7\"", "coard-7\"").replace("board-900\"", "coard-900\""));
+        }
+      }
+      cluster.start(name, folder);
+    }
+
+    for (String name : new String[] {"a", "b", "c"}) {
+      assertThat(refill(name).requestedTargets()).hasSize(ACTIONS - 2).doesNotHaveDuplicates();
     }
   }
 

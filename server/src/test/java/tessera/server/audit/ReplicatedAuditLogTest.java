@@ -1,5 +1,6 @@
 package tessera.server.audit;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.PATH;
 
@@ -8,7 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.CatalogRequest;
 import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.link.TestNetwork;
@@ -469,6 +474,38 @@ final class ReplicatedAuditLogTest {
     network.runMillis(60_000);
     a.ask(new AdminAction("maker", "create", "later", "").rationed(), DONE);
     network.runUntil(() -> a.started.contains("later"), 1_000);
+  }
+
+  @Test
+  void soAreItsChangesOfOneBoardAgainAndAgain() {
+    String details = "x".repeat(4_000);
+    for (int i = 0; i < 1_500; i++) {
+      a.ask(new AdminAction("writer", "label", "mine", details + i).rationed(), DONE);
+      a.ask(new AdminAction("job", "label", "b" + i, "set={port=rtm}").rationed(), DONE);
+      network.runMillis(i % 100 == 0 ? 500 : 0);
+    }
+    network.runMillis(3_000);
+
+    assertThat(a.started).filteredOn("mine"::equals).hasSizeBetween(400, 520);
+    assertThat(a.started).filteredOn(it -> it.startsWith("b")).hasSize(1_500);
+  }
+
+  @Test
+  void aRestoresChangeOfARetentionIsAnActionButItsQuestionIsNot() {
+    assertThat(AdminAction.of("root", new BackupRequest.Retain("north", 1)))
+        .contains(new AdminAction("root", "retain", "north", "days=1"));
+    assertThat(AdminAction.of("root", new BackupRequest.Retain("north", 0))).isEmpty();
+  }
+
+  @Test
+  void theLongestChangeOfLabelsIsRecordedWhole() {
+    IntFunction<String> name = number -> "%064d".formatted(number);
+    Map<String, String> set =
+        IntStream.range(0, 16).mapToObj(name).collect(toMap(it -> it, it -> "v".repeat(255)));
+    List<String> removed = IntStream.range(16, 80).mapToObj(name).toList();
+
+    assertThat(AdminAction.of("ines", new CatalogRequest.Relabel("north", set, removed)))
+        .hasValueSatisfying(action -> assertThat(action.details()).contains(removed));
   }
 
   @Test

@@ -15,6 +15,9 @@ final class LabelParser {
   private static final String ADVICE =
       "the body must be a JSON object that gives each label once, as a string or as null";
 
+  /** The audit log names each. */
+  private static final int MAX_REMOVED = 64;
+
   private LabelParser() {}
 
   static CatalogRequest.Relabel relabel(String board, byte[] body) {
@@ -35,6 +38,8 @@ final class LabelParser {
     }
     if (set.size() > BoardMarks.MAX_LABELS) {
       throw malformed("a board has at most " + BoardMarks.MAX_LABELS + " labels");
+    } else if (removed.size() > MAX_REMOVED) {
+      throw malformed("a request removes at most " + MAX_REMOVED + " labels");
     }
     return new CatalogRequest.Relabel(board, set, removed);
   }
