@@ -278,6 +278,9 @@ public sealed interface CatalogAnswer extends Answer {
       implements CatalogAnswer {
     public static final int MAX = 200;
 
+    /** Once the calls of an answer have so many bytes, it gets no further ones. */
+    public static final int MAX_BYTES = 4 << 20;
+
     /** One call, as the board had it at that {@code seq}. */
     public record Match(String board, long seq, String item, byte[] json) {
       private static Match read(Decoder in) {

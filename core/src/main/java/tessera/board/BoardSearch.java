@@ -1,5 +1,6 @@
 package tessera.board;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,15 +44,21 @@ public record BoardSearch(Board board, SearchingApp.Search search) {
     board.whenCurrent(
         answer,
         current -> {
-          List<CatalogAnswer.Matches.Match> found =
+          var found = new ArrayList<CatalogAnswer.Matches.Match>();
+          List<SearchingApp.Match> all =
               matches(CatalogAnswer.Matches.MAX + 1).stream()
                   .sorted(Comparator.comparing(SearchingApp.Match::item))
-                  .map(
-                      it ->
-                          new CatalogAnswer.Matches.Match(
-                              board.name(), board.seq(), it.item(), it.json()))
                   .toList();
-          current.accept(new CatalogAnswer.Matches(found, true, false, List.of()));
+          long bytes = 0;
+          while (found.size() < all.size() && bytes < CatalogAnswer.Matches.MAX_BYTES) {
+            SearchingApp.Match next = all.get(found.size());
+            byte[] json = next.json().get();
+            found.add(
+                new CatalogAnswer.Matches.Match(board.name(), board.seq(), next.item(), json));
+            bytes += json.length;
+          }
+          current.accept(
+              new CatalogAnswer.Matches(found, true, found.size() < all.size(), List.of()));
         });
   }
 

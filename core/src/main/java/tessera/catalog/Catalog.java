@@ -10,6 +10,7 @@ import tessera.api.Command;
 import tessera.api.KeptCopyName;
 import tessera.api.Request;
 import tessera.api.Siblings;
+import tessera.base.CopyRoom;
 import tessera.base.Formats;
 import tessera.board.BoardTable;
 import tessera.control.survey.SurveyRound;
@@ -44,6 +45,8 @@ public final class Catalog {
   private final KeeperChoice keepers;
   private final FeedRequests feeds;
   private final QuotaGuard quotas;
+  private final CopyRoom copyRoom;
+  private int searches;
 
   public Catalog(
       Siblings<Catalog> lanes,
@@ -60,6 +63,7 @@ public final class Catalog {
     this.fleet = fleet;
     this.deadlines = means.deadlines();
     this.clock = stack.clock();
+    this.copyRoom = boards.heap().copyRoom();
     this.ages = new DeletionAges(stack.log(), boards.archive()::runningMillis);
     this.reporter =
         new HeadReporter(
@@ -114,7 +118,7 @@ public final class Catalog {
     } else if (request instanceof CatalogRequest.Changes changes) {
       feeds.submit(changes, deadlineNanos, answer);
     } else if (request instanceof CatalogRequest.Search search) {
-      new FleetSearch(search, resolver, this::askKeeper, clock, deadlineNanos, answer).beginRound();
+      search(search, deadlineNanos, answer);
     } else if (request instanceof CatalogRequest.ToKeeper) {
       askKeeper(request, deadlineNanos, answer);
     } else if (request instanceof CatalogRequest.ToBoard direct) {
@@ -123,6 +127,21 @@ public final class Catalog {
     } else {
       answer.accept(new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a client's request"));
     }
+  }
+
+  private void search(CatalogRequest.Search search, long deadlineNanos, Consumer<Answer> answer) {
+    if (searches == HeadKeeper.MAX_SEARCHES) {
+      answer.accept(RoutingRefusals.overloaded("too many searches await this server"));
+      return;
+    }
+    searches++;
+    Consumer<Answer> done =
+        given -> {
+          searches--;
+          answer.accept(given);
+        };
+    new FleetSearch(search, resolver, this::askKeeper, copyRoom, clock, deadlineNanos, done)
+        .beginRound();
   }
 
   private static Answer notFinalized(CatalogRequest request) {

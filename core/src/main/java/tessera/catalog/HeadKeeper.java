@@ -60,7 +60,7 @@ final class HeadKeeper {
   private static final long SEARCHED_BYTES = 256 << 20;
 
   private static final long USUAL_BOARD_BYTES = 32 << 10;
-  private static final int MAX_SEARCHES = 256;
+  static final int MAX_SEARCHES = 256;
   private static final int MAX_WAITING = 4_096;
   private static final int MAX_EXTRA_SURVEYS = 8;
   private static final long FORGET_NANOS = MINUTES.toNanos(10);

@@ -1,6 +1,7 @@
 package tessera.app;
 
 import java.util.List;
+import java.util.function.Supplier;
 
 /** An app in whose boards calls can be found. A server uses this only for its built-in apps. */
 public interface SearchingApp extends App {
@@ -15,10 +16,28 @@ public interface SearchingApp extends App {
     public boolean matchesVessel(String name) {
       return name.regionMatches(true, 0, vessel, 0, vessel.length());
     }
+
+    /** A name may have colons too, so any colon of {@code field:value} can be the one after it. */
+    public boolean matchesField(String name, String text) {
+      return (name + ':' + text).equals(field + ':' + value);
+    }
+
+    /** Returns whether a field of this name has some text with which it matches. */
+    public boolean mayName(String name) {
+      return !field.isEmpty()
+          && name.startsWith(field)
+          && (field + ':' + value).startsWith(name + ':');
+    }
   }
 
-  /** A call that was found, and its name for {@link DiffingApp#touches}. */
-  record Match(String item, byte[] json) {}
+  /**
+   * A call that was found.
+   *
+   * @param item a short name that tells it from the board's other calls
+   * @param json writes it, which may take as much memory as its board. It is valid until the state
+   *     changes
+   */
+  record Match(String item, Supplier<byte[]> json) {}
 
   /** Returns up to {@code limit} matches in one of this app's states, on the state's own thread. */
   List<Match> find(State state, Search search, int limit);

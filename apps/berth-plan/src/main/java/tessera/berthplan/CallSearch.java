@@ -6,11 +6,11 @@ import tessera.app.SearchingApp;
 /** Finds calls by their vessel, or by one of the operator's own fields. */
 final class CallSearch {
   private final SearchingApp.Search search;
-  private final CustomField field;
+  private final int fieldBytes;
 
   CallSearch(SearchingApp.Search search) {
     this.search = search;
-    this.field = new CustomField(Utf8Text.of(search.field()), Utf8Text.of(search.value()));
+    this.fieldBytes = Utf8Text.of(search.field() + search.value()).length();
   }
 
   List<SearchingApp.Match> in(Calls calls, int limit) {
@@ -20,7 +20,7 @@ final class CallSearch {
             call ->
                 new SearchingApp.Match(
                     call.id().toString(),
-                    CallJson.bytesOf(CallJson.of(call).put("version", call.version()))))
+                    () -> CallJson.bytesOf(CallJson.of(call).put("version", call.version()))))
         .toList();
   }
 
@@ -56,6 +56,12 @@ final class CallSearch {
   }
 
   private boolean hasField(List<CustomField> fields) {
-    return search.field().isEmpty() || fields.contains(field);
+    for (CustomField field : fields) {
+      if (field.textBytes() == fieldBytes
+          && search.matchesField(field.name().toString(), field.value().toString())) {
+        return true;
+      }
+    }
+    return search.field().isEmpty();
   }
 }

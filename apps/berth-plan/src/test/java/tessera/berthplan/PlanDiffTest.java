@@ -72,6 +72,14 @@ final class PlanDiffTest {
   }
 
   @Test
+  void aFieldWhoseNameHasAColonIsFound() {
+    State state = app.create(bytes(PLAN.replace("IMO", "edi:ref")));
+
+    assertThat(app.find(state, new SearchingApp.Search("", "edi", "ref:93"), 9)).hasSize(1);
+    assertThat(app.find(state, new SearchingApp.Search("", "edi", "93"), 9)).isEmpty();
+  }
+
+  @Test
   void callsAreFoundByVesselOrField() {
     State state = app.create(bytes(PLAN));
     var aurora = new SearchingApp.Search("aUr", "", "");

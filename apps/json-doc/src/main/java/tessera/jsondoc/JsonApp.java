@@ -73,14 +73,8 @@ public final class JsonApp implements MergingApp, SearchingApp {
     return DocumentSearch.in(((Document) state).root(), search, limit);
   }
 
-  /** Only a whole object that a patch brings counts, as when a call moves to this board. */
   @Override
   public boolean mayAddMatch(byte[] opsJson, Search search) {
-    return Parser.patch(opsJson).stream()
-        .anyMatch(
-            op ->
-                op instanceof Op.WithValue it
-                    && !(op instanceof Op.Test)
-                    && !DocumentSearch.in(it.value(), search, 1).isEmpty());
+    return Parser.patch(opsJson).stream().anyMatch(op -> DocumentSearch.mayBeMatchedBy(op, search));
   }
 }

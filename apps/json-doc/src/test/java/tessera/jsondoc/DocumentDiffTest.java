@@ -111,6 +111,42 @@ final class DocumentDiffTest {
     assertThat(app.find(state, new SearchingApp.Search("Bor", "IMO", "93"), 9)).isEmpty();
   }
 
+  @Test
+  void aMemberWhoseNameHasAColonIsFound() {
+    State state = app.create(bytes("[{'edi:ref':'A17'},{'edi':'ref:A17'},{'edi':'A17'}]"));
+
+    assertThat(app.find(state, new SearchingApp.Search("", "edi", "ref:A17"), 9))
+        .extracting("item")
+        .containsExactly("/0", "/1");
+  }
+
+  @Test
+  void matchesBelowALongNameHaveShortAndDistinctNames() {
+    String name = "x".repeat(10_000);
+    State state = app.create(bytes("{'" + name + "':[{'vessel':'Aurora'},{'vessel':'Aurora'}]}"));
+
+    assertThat(app.find(state, new SearchingApp.Search("aUr", "", ""), 9))
+        .map(SearchingApp.Match::item)
+        .hasSize(2)
+        .doesNotHaveDuplicates()
+        .allMatch(item -> item.length() < 200);
+  }
+
+  @Test
+  void aHeldPatchMayAddAMatchWithoutBringingAWholeObject() {
+    var search = new SearchingApp.Search("aUr", "IMO", "93");
+
+    assertThat(
+            List.of(
+                "{'op':'replace','path':'/berth5/vessel','value':'Aurora'}",
+                "{'op':'add','path':'/berth5/IMO','value':93}",
+                "{'op':'copy','from':'/name','path':'/berth5/vessel'}",
+                "{'op':'move','from':'/a','path':'/b'}"))
+        .allMatch(op -> app.mayAddMatch(bytes("[" + op + "]"), search));
+    assertThat(app.mayAddMatch(bytes("[{'op':'add','path':'/a/note','value':'Aurora'}]"), search))
+        .isFalse();
+  }
+
   private static String anyValue(Random random, int depth) {
     int kind = random.nextInt(depth == 0 ? 2 : 6);
     if (kind < 2) {

@@ -40,7 +40,7 @@ public final class SearchCommand implements Callable<Integer> {
     var query =
         new UrlQuery()
             .with("vessel", vessel != null ? vessel : namedVessel)
-            .with("field", field == null ? null : field.replaceFirst("[=:]", ":"))
+            .with("field", field == null ? null : field.replaceFirst("=", ":"))
             .with("match", match);
     remote.show(remote.get("/v1/search" + query), SearchCommand::print);
     return 0;
