@@ -368,11 +368,6 @@ public final class Archive {
         unused -> done.accept(TimeBounds.UNKNOWN));
   }
 
-  /** Runs a reader's work on the folder's thread, and afterwards {@code done} on this one. */
-  public void offload(Runnable work, Runnable done) {
-    store.folder().run(work, done);
-  }
-
   private void noteAges() {
     if (runningTime.store()) {
       noteAgesOf(List.copyOf(streams).iterator());

@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.KeptCopyName;
+import tessera.api.RecoveredName;
 import tessera.api.RestoreImage;
 import tessera.api.StateDigest;
 import tessera.app.App;
@@ -39,7 +40,8 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
    *
    * @throws BackupException if it has no such board
    */
-  public BackupArchive without(Set<String> names) {
+  public BackupArchive without(Set<String> asked) {
+    List<String> names = asked.stream().map(this::savedNameOf).toList();
     var absent = new TreeSet<>(names);
     absent.removeAll(manifest.missing().keySet());
     var kept = new ArrayList<BackupManifest.Entry>();
@@ -64,6 +66,11 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
             .from(manifest.origin()),
         records,
         apps);
+  }
+
+  /** A kept copy is saved under the name that it will have as an ordinary board. */
+  private String savedNameOf(String board) {
+    return manifest.missing().containsKey(board) ? board : RecoveredName.restored(board);
   }
 
   public BackupArchive withoutHistory() {
@@ -100,7 +107,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   public byte[] stateOf(String name) {
     BackupManifest.Entry board =
         manifest.boards().stream()
-            .filter(it -> it.spec().name().equals(name))
+            .filter(it -> it.spec().name().equals(savedNameOf(name)))
             .findAny()
             .orElseThrow(() -> new BackupException("the backup has no board " + name));
     return jsonOf(board)
@@ -195,11 +202,7 @@ public record BackupArchive(BackupManifest manifest, IntFunction<byte[]> records
   /** Applies an edit. The caller detects any failure by checking the hash. */
   private static void apply(ArchiveRecords.Edit edit, State state) {
     if (state instanceof GuardedState guarded) {
-      if (edit.wasHeld() && guarded.holdAgain(edit.opsJson()) instanceof Hold hold) {
-        hold.apply(edit.seq());
-      } else {
-        guarded.applyAgain(edit.opsJson(), edit.seq());
-      }
+      guarded.applyAgain(edit.opsJson(), edit.seq(), edit.wasHeld());
     } else if (!edit.wasHeld()) {
       state.apply(edit.opsJson(), edit.seq());
     } else if (state.hold(edit.opsJson()) instanceof Hold hold) {

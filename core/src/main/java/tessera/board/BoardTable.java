@@ -26,6 +26,7 @@ import tessera.board.history.HistoryBudget;
 import tessera.board.history.HistoryStore;
 import tessera.board.history.KeptHistory;
 import tessera.board.history.ParkedHistories;
+import tessera.board.history.Replayer;
 import tessera.board.machine.AppRegistry;
 import tessera.board.multiboard.StepSender;
 import tessera.group.api.Application;
@@ -40,6 +41,7 @@ import tessera.runtime.Clock;
 /** The table of this server's replicas, and what they share. */
 public final class BoardTable {
   private final ServerHeap heap;
+  private final Replayer replayer;
   private final BoardResources resources;
   private final ReplicaStatusCounts statusCounts;
   private final Map<GroupId, Board> byId = new LinkedHashMap<>();
@@ -63,6 +65,7 @@ public final class BoardTable {
       Clock clock,
       Metrics metrics) {
     this.heap = heap;
+    this.replayer = new Replayer(apps, clock);
     this.statusCounts = new ReplicaStatusCounts(metrics);
     this.resources =
         new BoardResources(
@@ -78,7 +81,7 @@ public final class BoardTable {
             new BoardMemory(
                 heap, liveness, clock, metrics, this::forgetOldOutcomes, tellLanesOfHeap),
             new HistoryStore(archive, log, new HistoryBudget(heap), heap.copyRoom(), clock),
-            new SlowReads(clock),
+            new SlowReads(replayer, heap, clock),
             board -> historyListener.accept(board),
             new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock),
             new Encoder());
@@ -87,6 +90,15 @@ public final class BoardTable {
         "Histories of boards that this server has left, which it may yet have to give back.",
         Metrics.Merge.SUM,
         parkedHistories()::size);
+  }
+
+  /** Counts what erased replicas leave in memory, so that new boards are refused in time. */
+  public void onRemainsChanged(long bytes) {
+    resources.memory().states().add(bytes);
+  }
+
+  public Replayer replayer() {
+    return replayer;
   }
 
   public HeardClocks heardClocks() {

@@ -87,9 +87,12 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
           notPossible(
               "that time is in the future: it is now " + nowMillis + " in Unix milliseconds"));
     } else {
-      long unchangedSince = Math.max(boardMillis, board.machine().restoreMillis());
-      search(request, past -> past.asOf(request.millis(), unchangedSince), answer);
+      search(request, past -> past.asOf(request.millis(), unchangedSinceMillis()), answer);
     }
+  }
+
+  private long unchangedSinceMillis() {
+    return Math.max(board.machine().content().timeMillis(), board.machine().restoreMillis());
   }
 
   private void search(PastRequest request, Consumer<PastState> start, Consumer<Answer> answer) {
@@ -98,7 +101,7 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
 
   private PastState pastOn(HistoryScan scan) {
     return new PastState(
-        board, app(), scan, () -> board.canAnswer() ? board.showAtOnce() : board.refusal());
+        board, app().name(), scan, () -> board.canAnswer() ? board.showAtOnce() : board.refusal());
   }
 
   private App app() {

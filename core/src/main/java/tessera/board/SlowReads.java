@@ -9,13 +9,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.PastRequest;
+import tessera.api.ServerHeap;
+import tessera.base.CopyRoom;
+import tessera.board.history.HistoryBudget;
 import tessera.board.history.HistoryScan;
+import tessera.board.history.Replayer;
 import tessera.board.machine.BoardRefusals;
 import tessera.runtime.Clock;
 
 /**
  * One lane's searches of its boards' histories. One that takes too long is refused but goes on, so
  * that the client's next try can take it over.
+ *
+ * <p>A search keeps a page and a base in memory, and either may be as large as its board. So only a
+ * few run at once, and the boards take turns.
  */
 final class SlowReads {
   private static final int MAX_OPEN = 1_024;
@@ -27,15 +34,25 @@ final class SlowReads {
   /** How long a search, or its result, waits for the next try. */
   private static final long LINGER_NANOS = SECONDS.toNanos(10);
 
+  private static final CopyRoom.Purpose LINGERING = CopyRoom.Purpose.rationed("unclaimed states");
+
+  private final Replayer replayer;
+  private final HistoryBudget turns;
+  private final CopyRoom copyRoom;
   private final Clock clock;
   private final Map<PastRequest, Search> refused = new HashMap<>();
   private int open;
 
-  SlowReads(Clock clock) {
+  SlowReads(Replayer replayer, ServerHeap heap, Clock clock) {
+    this.replayer = replayer;
+    this.turns = new HistoryBudget(heap);
+    this.copyRoom = heap.copyRoom();
     this.clock = clock;
   }
 
-  /** Takes over the search of an earlier try, or else gives {@code start} a new scan. */
+  /**
+   * Takes over the search of an earlier try, or else gives {@code start} a new scan in its turn.
+   */
   void serve(
       Board board, PastRequest request, Consumer<HistoryScan> start, Consumer<Answer> answer) {
     Search earlier = refused.remove(request);
@@ -47,7 +64,7 @@ final class SlowReads {
       open++;
       var search = new Search(board, request);
       search.await(answer);
-      start.accept(new HistoryScan(board.editHistory(), search::isWanted, search::onEnded));
+      turns.add(board.editHistory(), () -> search.begin(start));
     }
   }
 
@@ -55,6 +72,7 @@ final class SlowReads {
     private final Board board;
     private final PastRequest request;
     private final Clock.Timer timer = clock.timer(this::onTimeout);
+    private final CopyRoom.Claim room = copyRoom.claim(LINGERING);
     private @Nullable Consumer<Answer> waiter;
     private @Nullable Answer result;
     private boolean isAbandoned;
@@ -64,8 +82,18 @@ final class SlowReads {
       this.request = request;
     }
 
-    boolean isWanted() {
-      return !isAbandoned;
+    boolean begin(Consumer<HistoryScan> start) {
+      if (isAbandoned || !board.canAnswer()) {
+        onEnded(BoardRefusals.STILL_READING);
+        return false;
+      }
+      Consumer<Answer> done =
+          answer -> {
+            onEnded(answer);
+            turns.onPageRead();
+          };
+      start.accept(new HistoryScan(board.editHistory(), replayer, () -> !isAbandoned, done));
+      return true;
     }
 
     void await(Consumer<Answer> answer) {
@@ -76,13 +104,27 @@ final class SlowReads {
 
     void onEnded(Answer answer) {
       open--;
-      result = answer;
-      answerIfEnded();
+      long bytes = answer instanceof Answer.Past past ? past.stateJson().length : 0;
+      if (waiter != null || (refused.get(request) == this && room.tryHold(bytes))) {
+        result = answer;
+        answerIfEnded();
+      } else {
+        abandon();
+      }
+    }
+
+    private void abandon() {
+      isAbandoned = true;
+      result = null;
+      timer.cancel();
+      room.release();
+      refused.remove(request, this);
     }
 
     private void answerIfEnded() {
       if (waiter != null && result != null) {
         timer.cancel();
+        room.release();
         waiter.accept(board.canAnswer() ? result : board.refusal());
       }
     }
@@ -91,8 +133,7 @@ final class SlowReads {
       Consumer<Answer> late = waiter;
       waiter = null;
       if (late == null) {
-        isAbandoned = true;
-        refused.remove(request, this);
+        abandon();
         return;
       }
       // Any other question may have another answer by the next try.

@@ -15,40 +15,48 @@ import tessera.app.VersionedState;
 /**
  * Copies every array that passes between a user's app and the server. The app may keep and change
  * its own, while the server's are in replay logs, messages and caches. It also counts what the
- * edits of each state allocate, which bounds how much that state can have grown.
+ * edits of each state allocate, which bounds how much that state can have grown. Every call passes
+ * here, so this is also where each is checked to be on the app's own thread.
  */
 final class CopyingApp implements App {
   private final App app;
 
   private final LongSupplier allocatedBytes;
+  private final Runnable threadCheck;
 
-  CopyingApp(App app, LongSupplier allocatedBytes) {
+  CopyingApp(App app, LongSupplier allocatedBytes, Runnable threadCheck) {
+    this.threadCheck = threadCheck;
     this.allocatedBytes = allocatedBytes;
     this.app = app;
   }
 
   @Override
   public String name() {
+    threadCheck.run();
     return app.name();
   }
 
   @Override
   public State create(byte[] initJson) {
+    threadCheck.run();
     return copying(app.create(initJson.clone()));
   }
 
   @Override
   public State restore(byte[] stateJson) {
+    threadCheck.run();
     return copying(app.restore(stateJson.clone()));
   }
 
   @Override
   public void validate(byte[] opsJson) {
+    threadCheck.run();
     app.validate(opsJson.clone());
   }
 
   @Override
   public long latestVersionNamedIn(byte[] opsJson) {
+    threadCheck.run();
     return app.latestVersionNamedIn(opsJson.clone());
   }
 
@@ -77,6 +85,7 @@ final class CopyingApp implements App {
 
     @Override
     public Optional<Rejection> apply(byte[] opsJson, long seq) {
+      threadCheck.run();
       byte[] copy = opsJson.clone();
       long before = allocatedBytes.getAsLong();
       Optional<Rejection> rejection = state.apply(copy, seq);
@@ -86,6 +95,7 @@ final class CopyingApp implements App {
 
     @Override
     public HoldAttempt hold(byte[] opsJson) {
+      threadCheck.run();
       return counting(state.hold(opsJson.clone()));
     }
 
@@ -96,6 +106,7 @@ final class CopyingApp implements App {
       return new Hold() {
         @Override
         public void apply(long seq) {
+          threadCheck.run();
           long before = allocatedBytes.getAsLong();
           hold.apply(seq);
           editBytes += allocatedBytes.getAsLong() - before;
@@ -103,6 +114,7 @@ final class CopyingApp implements App {
 
         @Override
         public void release() {
+          threadCheck.run();
           hold.release();
         }
       };
@@ -110,16 +122,19 @@ final class CopyingApp implements App {
 
     @Override
     public StateHash hash() {
+      threadCheck.run();
       return state.hash();
     }
 
     @Override
     public boolean matchesItsHash() {
+      threadCheck.run();
       return !(state instanceof SelfCheckingState own) || own.matchesItsHash();
     }
 
     @Override
     public byte[] toJson() {
+      threadCheck.run();
       return state.toJson().clone();
     }
   }
@@ -134,11 +149,13 @@ final class CopyingApp implements App {
 
     @Override
     public void renewVersionsAfter(long certainSeq, long version) {
+      threadCheck.run();
       versioned.renewVersionsAfter(certainSeq, version);
     }
 
     @Override
     public HoldAttempt holdAgain(byte[] opsJson) {
+      threadCheck.run();
       return counting(versioned.holdAgain(opsJson.clone()));
     }
   }

@@ -25,14 +25,23 @@ public final class GuardedApp implements App {
 
   /** Wraps an app whose allocations are not counted, as in a simulation. */
   public GuardedApp(App app, String version) {
-    this(app, version, () -> 0, false);
+    this(app, version, () -> 0, () -> {}, false);
   }
 
-  /** Wraps an app, given what tells how many bytes the calling thread has allocated so far. */
+  /**
+   * Wraps an app.
+   *
+   * @param allocatedBytes tells how many bytes the calling thread has allocated so far
+   * @param threadCheck runs before each call of the app's code, and throws to prevent it
+   */
   public GuardedApp(
-      App app, String version, LongSupplier allocatedBytes, boolean mayHaveUndeclaredVersions) {
+      App app,
+      String version,
+      LongSupplier allocatedBytes,
+      Runnable threadCheck,
+      boolean mayHaveUndeclaredVersions) {
     this.mayHaveUndeclaredVersions = mayHaveUndeclaredVersions;
-    this.app = new CopyingApp(app, allocatedBytes);
+    this.app = new CopyingApp(app, allocatedBytes, threadCheck);
     this.name = app.name() + VERSION_MARK + version;
   }
 

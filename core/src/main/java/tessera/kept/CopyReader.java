@@ -14,10 +14,10 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Request;
-import tessera.app.App;
 import tessera.base.CopyRoom;
 import tessera.base.Counter;
 import tessera.base.Metrics;
+import tessera.board.history.Replayer;
 import tessera.group.api.SetAsideCopy;
 import tessera.group.store.SetAsideCopies;
 import tessera.group.store.SetAsideCursor;
@@ -25,7 +25,7 @@ import tessera.routing.RoutingRefusals;
 import tessera.runtime.Clock;
 
 /**
- * Answers requests from this server's kept copies, by replaying them on a {@link Worker}. The
+ * Answers requests from this server's kept copies, by replaying them on a {@link Replayer}. The
  * protocol thread only hands each piece from the disk to the worker.
  *
  * <p>A lane has one replay at a time, which pauses while its server has no room for copies. It
@@ -62,7 +62,7 @@ final class CopyReader {
   }
 
   private final SetAsideCopies setAside;
-  private final List<App> apps;
+  private final Replayer replayer;
   private final LongSupplier roomBytes;
   private final BiConsumer<Job, CopySummary> onReadThrough;
   private final CopyRoom.Claim claim;
@@ -73,7 +73,6 @@ final class CopyReader {
   private final ArrayDeque<Job> waiting = new ArrayDeque<>();
   private final Clock clock;
   private long movedNanos;
-  private Worker worker;
   private @Nullable Pass pass;
 
   /** While this is true, the replay may be on the worker's thread. */
@@ -81,28 +80,23 @@ final class CopyReader {
 
   CopyReader(
       SetAsideCopies setAside,
-      List<App> apps,
+      Replayer replayer,
       LongSupplier roomBytes,
       CopyRoom copyRoom,
       BiConsumer<Job, CopySummary> onReadThrough,
       Clock clock,
       Metrics metrics) {
     this.setAside = setAside;
-    this.apps = apps;
+    this.replayer = replayer;
     this.clock = clock;
     this.roomBytes = roomBytes;
     this.onReadThrough = onReadThrough;
-    this.worker = Worker.onTimersOf(clock);
     this.claim = copyRoom.claim(REPLAYS);
     this.roomTimer = clock.timer(this::proceed);
     this.idleTimer = clock.timer(this::dropPass);
     this.replays = metrics.counter("kept_copy_replays_total", "Replays of kept copies begun.");
     this.refused =
         metrics.counter("kept_copy_refusals_total", "Reads of kept copies that found no room.");
-  }
-
-  void useWorker(Worker other) {
-    worker = other;
   }
 
   /** Whether it has long been waiting for the disk, an app or memory. */
@@ -169,7 +163,7 @@ final class CopyReader {
   private void advance(Job job) {
     if (pass == null || !pass.mayServe(job)) {
       replays.increment();
-      var replay = new CopyReplay(job.name(), job.copy(), apps, job.renumbering());
+      var replay = new CopyReplay(job.name(), job.copy(), replayer.apps(), job.renumbering());
       pass = new Pass(job, setAside.open(job.copy()), replay);
     }
     Pass open = pass;
@@ -177,7 +171,7 @@ final class CopyReader {
     open.cursor()
         .next(
             step ->
-                worker.run(
+                replayer.run(
                     () -> open.replay().advance(step, job.request(), room), () -> onStep(open)));
   }
 

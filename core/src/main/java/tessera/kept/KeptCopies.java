@@ -22,13 +22,13 @@ import tessera.api.HistoryGaps;
 import tessera.api.KeptCopyName;
 import tessera.api.Report;
 import tessera.api.Request;
-import tessera.app.App;
 import tessera.base.CopyRoom;
 import tessera.base.Formats;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.history.HistoryPage;
 import tessera.board.history.KeptHistory;
+import tessera.board.history.Replayer;
 import tessera.board.machine.BoardRefusals;
 import tessera.directory.DirectoryApp;
 import tessera.discovery.BoardResolver;
@@ -90,7 +90,7 @@ public final class KeptCopies {
       ServerId self,
       SetAsideCopies setAside,
       FrozenLogs frozen,
-      List<App> apps,
+      Replayer replayer,
       RedundancyCheck redundancy,
       LongSupplier roomBytes,
       CopyRoom copyRoom,
@@ -110,16 +110,12 @@ public final class KeptCopies {
     this.deadlines = deadlines;
     this.clock = clock;
     this.reader =
-        new CopyReader(setAside, apps, roomBytes, copyRoom, this::onReadThrough, clock, metrics);
+        new CopyReader(
+            setAside, replayer, roomBytes, copyRoom, this::onReadThrough, clock, metrics);
     this.examinationTimer = clock.timer(this::examineFirst);
     setAside.useLabels(this::labelOf);
     setAside.followLost(this::onSetAside);
     frozen.follow(this::onChanged);
-  }
-
-  /** Replaces the deterministic worker. */
-  public void useWorker(Worker worker) {
-    reader.useWorker(worker);
   }
 
   /** Sets what runs an action once the directory knows this lane's copies, or has not answered. */

@@ -6,7 +6,7 @@
  * <p>A copy never changes, so its servers need no group: each has the same bytes, and reads them
  * without asking anybody. The directory only tells them of each other. The protocol thread owns
  * this package, except that it lends a {@link tessera.kept.CopyReplay} to a {@link
- * tessera.kept.Worker} for one step at a time.
+ * tessera.board.history.Replayer} for one step at a time.
  */
 @NullMarked
 package tessera.kept;

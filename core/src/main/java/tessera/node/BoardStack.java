@@ -45,6 +45,7 @@ final class BoardStack {
             onHeapChanged,
             clock,
             stack.metrics());
+    stack.groups().setAsideCopies().followHeap(boards::onRemainsChanged);
 
     this.deadlines = new TimeoutQueue(clock);
     this.monitoredServers = new MonitoredServers(liveness, clock);

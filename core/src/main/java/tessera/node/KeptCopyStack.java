@@ -59,7 +59,7 @@ final class KeptCopyStack {
             name,
             groups.setAsideCopies(),
             new FrozenLogs(name, boards, log),
-            config.apps(),
+            boards.replayer(),
             new RedundancyCheck(requests.resolver, directoryStack.router, deadlines),
             boards::roomForReplay,
             heap.copyRoom(),

@@ -20,11 +20,13 @@ import tessera.api.Request;
 import tessera.api.ServerHeap;
 import tessera.api.Service;
 import tessera.api.Siblings;
+import tessera.app.App;
 import tessera.archive.Archive;
 import tessera.base.Member;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.BoardTable;
+import tessera.board.history.Worker;
 import tessera.board.multiboard.StepSender;
 import tessera.catalog.Catalog;
 import tessera.control.fleet.ReplicaLifecycle;
@@ -48,7 +50,6 @@ import tessera.group.api.ApplicationFactory;
 import tessera.group.api.GroupId;
 import tessera.kept.CopyRefill;
 import tessera.kept.CopyRouter;
-import tessera.kept.Worker;
 import tessera.migration.FormerRecoveries;
 import tessera.routing.ServerRequestHandler;
 
@@ -338,9 +339,9 @@ public final class Lane {
     clients.catalog.quotas().follow(quotas);
   }
 
-  /** Has kept copies read on that worker, and no longer on the protocol thread. */
-  public void useWorker(Worker worker) {
-    copies.keptCopies.useWorker(worker);
+  /** Has past states and kept copies replayed on that worker, with the apps that it has loaded. */
+  public void useWorker(Worker worker, List<App> appsOfWorker) {
+    boards().replayer().moveTo(worker, appsOfWorker);
   }
 
   /** Breaks a construction cycle: the lanes are connected once they have been built. */

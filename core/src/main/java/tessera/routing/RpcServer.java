@@ -148,6 +148,7 @@ final class RpcServer {
     var response = new RpcMessage.Response(call, reply);
     if (!(reply.answer() instanceof CatalogAnswer
         || reply.answer() instanceof Answer.Found
+        || reply.answer() instanceof Answer.Past
         || reply.answer() instanceof Answer.Edits
         || reply.answer() instanceof Answer.PackedEdits)) {
       rpcStreams.offer(peer, RpcStreams.CALLS, response);

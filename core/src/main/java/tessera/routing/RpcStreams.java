@@ -212,6 +212,9 @@ final class RpcStreams {
     } else if (message instanceof RpcMessage.Response response
         && response.reply().answer() instanceof Answer.Found found) {
       event = found.snapshot();
+    } else if (message instanceof RpcMessage.Response response
+        && response.reply().answer() instanceof Answer.Past past) {
+      return past.stateJson().length;
     }
     if (event instanceof Event.Snapshot snapshot) {
       return snapshot.stateJson().length + bytesOf(snapshot.pending());

@@ -336,7 +336,7 @@ class UsersAppMemoryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSmallEditThatAllocatesMuchIsCountedAtOnceAndAfterARestart(boolean isHeld) {
-    var guarded = new GuardedApp(app, "1", () -> app.addedBytes, false);
+    var guarded = new GuardedApp(app, "1", () -> app.addedBytes, () -> {}, false);
     var state = (GuardedState) guarded.create(("0" + " ".repeat(100_000)).getBytes(UTF_8));
 
     byte[] ops = "600000".getBytes(UTF_8);
@@ -360,7 +360,8 @@ class UsersAppMemoryTest {
   void theRoomForATrialCoversWhatTheAppsParserHasNeeded() {
     int bytesPerParsedByte = 100;
     var guarded =
-        new GuardedApp(app, "1", () -> bytesPerParsedByte * app.savedAndRestoredBytes, false);
+        new GuardedApp(
+            app, "1", () -> bytesPerParsedByte * app.savedAndRestoredBytes, () -> {}, false);
     byte[] json = ("0" + " ".repeat(100_000)).getBytes(UTF_8);
 
     var state = (GuardedState) guarded.fromBackup(json);

@@ -22,7 +22,7 @@ public final class FilteredPage {
   private final long steadyAfter;
   private final BooleanSupplier hasTime;
 
-  // The archive's thread changes these while it visits a page.
+  // The replayer's thread changes these while it visits a page.
   private final List<Event.Edit> events = new ArrayList<>();
   private long bytes;
   private long reached;

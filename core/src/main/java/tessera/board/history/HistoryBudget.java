@@ -33,7 +33,7 @@ public final class HistoryBudget {
   private static final int TURNS_PER_YIELDING_READ = 8;
 
   /** A read that waits for its turn. */
-  interface Read {
+  public interface Read {
     /** Returns false if it is no longer wanted. Otherwise {@link #onPageRead} must follow. */
     boolean start();
   }
@@ -77,7 +77,7 @@ public final class HistoryBudget {
     return waitingCount >= MAX_WAITING && waiting.containsKey(history);
   }
 
-  void add(EditHistory history, Read read) {
+  public void add(EditHistory history, Read read) {
     waiting.computeIfAbsent(history, unused -> new LinkedHashSet<>()).add(read);
     waitingCount++;
     startSome();
@@ -100,7 +100,7 @@ public final class HistoryBudget {
     }
   }
 
-  void onPageRead() {
+  public void onPageRead() {
     pages--;
     startSome();
   }

@@ -16,12 +16,12 @@ import tessera.base.CopyRoom;
 import tessera.board.machine.BoardRefusals;
 
 /**
- * One reader's way through a replica's history, by ordinals. Each page takes its turn in the {@link
- * HistoryBudget}, and is examined on the archive's thread. All callbacks but those of a {@link
- * Visitor} run on the protocol thread.
+ * One reader's way through a replica's history, by ordinals. It reads one page at a time, which the
+ * {@link Replayer} examines. Few scans run at once, which bounds their memory. All callbacks but
+ * those of a {@link Visitor} run on the protocol thread.
  */
 public final class HistoryScan {
-  /** Examines a page on the archive's thread, and returns whether it wants the next one. */
+  /** Examines a page on the replayer's thread, and returns whether it wants the next one. */
   interface Visitor {
     boolean visit(List<Entry> page);
   }
@@ -33,6 +33,7 @@ public final class HistoryScan {
       BoardRefusals.overloaded("this server cannot read the history just now");
 
   private final EditHistory history;
+  private final Replayer replayer;
   private final long lineage;
   private final BooleanSupplier isWanted;
   private final Consumer<Answer> done;
@@ -44,8 +45,10 @@ public final class HistoryScan {
    * @param isWanted is asked before each page. If it says no, the scan ends with a refusal
    * @param done gets the reader's answer, or why the history could not be read
    */
-  public HistoryScan(EditHistory history, BooleanSupplier isWanted, Consumer<Answer> done) {
+  public HistoryScan(
+      EditHistory history, Replayer replayer, BooleanSupplier isWanted, Consumer<Answer> done) {
     this.history = history;
+    this.replayer = replayer;
     this.lineage = history.lineage();
     this.isWanted = isWanted;
     this.done = done;
@@ -53,6 +56,10 @@ public final class HistoryScan {
 
   EditHistory history() {
     return history;
+  }
+
+  Replayer replayer() {
+    return replayer;
   }
 
   /** Ends the scan. After a loss, the edits that it has read may have other numbers. */
@@ -86,6 +93,9 @@ public final class HistoryScan {
     if (after >= last) {
       then.run();
       return;
+    } else if (!isWanted.getAsBoolean()) {
+      finish(UNREADABLE);
+      return;
     }
     var page = new EntryPage(after, Math.min(last, after + MAX_WINDOW), HistoryPage.MAX_BYTES);
     var wantsMore = new boolean[1];
@@ -100,24 +110,7 @@ public final class HistoryScan {
           }
         };
     Runnable visit = () -> wantsMore[0] = page.entries().isEmpty() || visitor.visit(page.entries());
-    history.budget().add(history, () -> read(page, visit, next));
-  }
-
-  private boolean read(EntryPage page, Runnable visit, Runnable next) {
-    if (!isWanted.getAsBoolean()) {
-      finish(UNREADABLE);
-      return false;
-    }
-    history.fill(
-        page,
-        () -> history.store().archive().offload(visit, () -> endTurn(next)),
-        () -> endTurn(() -> finish(UNREADABLE)));
-    return true;
-  }
-
-  private void endTurn(Runnable next) {
-    next.run();
-    history.budget().onPageRead();
+    history.fill(page, () -> replayer.run(visit, next), () -> finish(UNREADABLE));
   }
 
   /** Gives the edit with this ordinal, or null if it is not here. */

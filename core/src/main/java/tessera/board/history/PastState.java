@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Event;
-import tessera.app.App;
 import tessera.app.StateHash;
 import tessera.archive.Entry;
 import tessera.base.CopyRoom;
@@ -21,14 +20,14 @@ public final class PastState {
   private static final CopyRoom.Purpose REBUILDING = CopyRoom.Purpose.rationed("past states");
 
   private final WatchedBoard board;
-  private final App app;
+  private final String app;
   private final HistoryScan scan;
   private final EditHistory history;
   private final SeqJumps jumps;
   private final Supplier<Answer> present;
 
   /** The supplier shows the board at once, or refuses. */
-  public PastState(WatchedBoard board, App app, HistoryScan scan, Supplier<Answer> present) {
+  public PastState(WatchedBoard board, String app, HistoryScan scan, Supplier<Answer> present) {
     this.board = board;
     this.app = app;
     this.scan = scan;
@@ -72,17 +71,19 @@ public final class PastState {
   private void withoutReplay(long seq, @Nullable Entry edit, long replayable) {
     long ordinal = jumps.ordinalOf(seq);
     StateHash recorded = edit == null ? null : ArchivedEdit.hashOf(edit);
-    Answer shown = seq == board.seq() ? present.get() : null;
+    // A restore or a loss may have made seq jump since the edit. The hash tells if the state is
+    // its.
+    boolean isBeforeNext = edit != null || seq == seqBefore(ordinal + 1);
+    Answer shown = isBeforeNext && ordinal == last() ? present.get() : null;
     if (shown instanceof Answer.Found found && isAs(recorded, found.snapshot().hash())) {
       Event.Snapshot now = found.snapshot();
       long millis = edit != null ? edit.millis() : history.schedule().lastMillis();
-      scan.finish(
-          new Answer.Past(now.board(), app.name(), seq, now.hash(), millis, now.stateJson()));
+      scan.finish(new Answer.Past(now.board(), app, seq, now.hash(), millis, now.stateJson()));
     } else if (shown != null && !(shown instanceof Answer.Found)) {
       scan.finish(shown);
     } else if (replayable != 0) {
       replayTo(seq, () -> withoutReplay(seq, edit, 0));
-    } else if (ordinal >= last() || seq != seqBefore(ordinal + 1)) {
+    } else if (ordinal >= last() || !isBeforeNext) {
       finishWithoutBase(seq);
     } else {
       scan.one(ordinal + 1, next -> fromBaseOf(next, seq, edit));
@@ -145,7 +146,7 @@ public final class PastState {
   }
 
   private void rebuild(Base base, long firstOrdinal, long seq) {
-    var replay = new Replay(board.name(), app, base, jumps.copy()::seqOf);
+    var replay = new Replay(board.name(), scan.replayer().named(app), base, jumps.copy()::seqOf);
     if (!scan.tryHold(REBUILDING, replay.workBytes())) {
       scan.finish(BoardRefusals.overloaded("this server is asked for too many large past states"));
       return;
@@ -156,7 +157,7 @@ public final class PastState {
         firstOrdinal - 1,
         jumps.ordinalOf(seq),
         replay,
-        () -> history.store().archive().offload(write, () -> scan.finish(result[0])),
+        () -> scan.replayer().run(write, () -> scan.finish(result[0])),
         lacking -> scan.finishLacking(lacking, gone(seq)));
   }
 

@@ -62,7 +62,7 @@ final class Replay implements HistoryScan.Visitor {
   private void apply(Event.Edit edit) {
     State present = state();
     if (present instanceof GuardedState guarded) {
-      guarded.applyAgain(edit.opsJson(), edit.seq());
+      guarded.applyAgain(edit.opsJson(), edit.seq(), !edit.with().isEmpty());
     } else {
       hasFailed |= present.apply(edit.opsJson(), edit.seq()).isPresent();
     }

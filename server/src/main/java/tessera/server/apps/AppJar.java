@@ -84,6 +84,7 @@ public final class AppJar {
 
   /**
    * Returns the jar's apps in each version that a board can have, with that of new boards last.
+   * Only the calling thread may run them.
    *
    * <p>Boards from before format 12 ran on a loader that found no resource by its URL. They keep
    * that loader, because their logs could give other states if it found any.
@@ -111,6 +112,7 @@ public final class AppJar {
       throw new StartupException(file + " names no app; put its class's name in " + SERVICES);
     }
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    Thread owner = Thread.currentThread();
     return classes.stream()
         .map(
             name ->
@@ -118,8 +120,20 @@ public final class AppJar {
                     instantiate(name, loader),
                     version,
                     threads::getCurrentThreadAllocatedBytes,
+                    () -> requireThread(owner),
                     mayHaveUndeclaredVersions))
         .toList();
+  }
+
+  /** The guard around an app takes any throw for the app's own, so the handler is told first. */
+  private static void requireThread(Thread owner) {
+    Thread caller = Thread.currentThread();
+    if (!caller.equals(owner)) {
+      var bug =
+          new AssertionError("broken invariant: an app runs only on the thread that loaded it");
+      caller.getUncaughtExceptionHandler().uncaughtException(caller, bug);
+      throw bug;
+    }
   }
 
   private App instantiate(String name, Loader loader) {

@@ -4,7 +4,6 @@ import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.app.App;
@@ -22,21 +21,17 @@ import tools.jackson.databind.json.JsonMapper;
 public final class AppLoader {
   private static final Logger LOG = LoggerFactory.getLogger(AppLoader.class);
 
-  private AppLoader() {}
+  private final List<AppJar> jars;
 
-  /** Returns the built-in apps, followed by each jar's apps in the order given. */
-  public static List<App> with(List<Path> jars) {
-    return forLanes(jars, 1).get(0);
+  /** Reads the jars, so that all threads get the same code. */
+  public AppLoader(List<Path> files) {
+    jars = files.stream().map(AppJar::new).toList();
+    jars.stream().filter(AppJar::mayHaveUndeclaredVersions).forEach(AppLoader::warnOfVersions);
   }
 
-  /**
-   * Loads the apps once for each lane. Each lane has its own classes, so an app's static fields
-   * need not be safe for several threads.
-   */
-  public static List<List<App>> forLanes(List<Path> files, int lanes) {
-    List<AppJar> jars = files.stream().map(AppJar::new).toList();
-    jars.stream().filter(AppJar::mayHaveUndeclaredVersions).forEach(AppLoader::warnOfVersions);
-    return Stream.generate(() -> load(jars)).limit(lanes).toList();
+  /** Loads the apps of a command that runs them on the calling thread alone. */
+  public static List<App> with(List<Path> jars) {
+    return new AppLoader(jars).load();
   }
 
   private static void warnOfVersions(AppJar jar) {
@@ -46,7 +41,12 @@ public final class AppLoader {
         jar.file());
   }
 
-  private static List<App> load(List<AppJar> jars) {
+  /**
+   * Returns the built-in apps, followed by each jar's apps in the order given. The jars' classes
+   * are loaded anew, and only for the calling thread, so an app's static fields need not be safe
+   * for several threads.
+   */
+  public List<App> load() {
     List<App> apps = new ArrayList<>(List.of(new BerthPlanApp(), new JsonApp()));
     List<String> taken = new ArrayList<>(apps.stream().map(App::name).toList());
     taken.add(new DirectoryApp().name());

@@ -1,10 +1,12 @@
 package tessera.server.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import tessera.kept.Worker;
+import java.util.function.Supplier;
+import tessera.board.history.Worker;
 
 /** A thread that does slow work for a protocol thread, in the order in which it was given. */
 public final class WorkerThread implements Worker {
@@ -18,6 +20,11 @@ public final class WorkerThread implements Worker {
         new ThreadPoolExecutor(
             1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), loop -> newThread(loop, name));
     pool.prestartCoreThread();
+  }
+
+  /** Makes something on this thread, and waits for it. */
+  public <T> T make(Supplier<T> maker) {
+    return CompletableFuture.supplyAsync(maker, pool).join();
   }
 
   @Override

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import example.stock.StockApp;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -65,16 +67,35 @@ class AppJarsTest {
   /** An app that was written for one thread may keep a buffer in a static field. */
   @Test
   void lanesShareNoStaticFieldOfAnApp(@TempDir Path dir) throws Exception {
+    var loader = new AppLoader(List.of(numberedJarIn(dir)));
+
+    assertThat(List.of(loader.load(), loader.load(), loader.load()))
+        .allMatch(apps -> apps.get(apps.size() - 1).name().startsWith("number-1@"));
+  }
+
+  @Test
+  void anAppThatIsCalledOnAnotherThreadDoesNotRunAndIsReported(@TempDir Path dir) throws Exception {
+    List<App> apps = AppLoader.with(List.of(numberedJarIn(dir)));
+    Runnable validate = () -> apps.get(apps.size() - 1).validate("[]".getBytes(UTF_8));
+    var reported = new ArrayList<Throwable>();
+    var other = new Thread(validate);
+    other.setUncaughtExceptionHandler((thread, bug) -> reported.add(bug));
+
+    validate.run();
+    other.start();
+    other.join();
+
+    assertThat(reported).first(THROWABLE).hasMessageContaining("the thread that loaded it");
+  }
+
+  private static Path numberedJarIn(Path dir) throws Exception {
     Path jar = dir.resolve("app.jar");
     String file = NumberedApp.class.getName().replace('.', '/') + ".class";
     try (var code = NumberedApp.class.getResourceAsStream("/" + file)) {
       Jars.put(jar, file, code.readAllBytes());
     }
     Jars.put(jar, SERVICES, NumberedApp.class.getName().getBytes(UTF_8));
-
-    assertThat(AppLoader.forLanes(List.of(jar), 3))
-        .hasSize(3)
-        .allMatch(apps -> apps.get(apps.size() - 1).name().startsWith("number-1@"));
+    return jar;
   }
 
   /** Its name tells how many instances its class has made. */

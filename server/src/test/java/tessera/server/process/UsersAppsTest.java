@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.server.process.purse.PurseApp;
 import tessera.server.process.saboteur.SaboteurApp;
 import tessera.server.process.stamps.StampApp;
 import tessera.server.testing.Await;
@@ -100,6 +101,28 @@ class UsersAppsTest {
       assertThat(edit(http, append)).isEqualTo("confirmed");
       assertEveryReplicaShows(cluster, "victim", "['mended']");
       assertEveryReplicaShows(cluster, "bystander", "[1]");
+    }
+  }
+
+  @Test
+  void pastStatesAreReplayedWithOtherClassesThanTheLiveBoardsAndWithItsMovesAsMoves(
+      @TempDir Path dir) throws Exception {
+    Path jar = Jars.of(PurseApp.class, dir.resolve("purse.jar"));
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      cluster.servers.forEach(server -> server.flags = List.of("--app=" + jar));
+      cluster.found();
+      Http http = cluster.server("s1").http;
+      for (String board : List.of("east", "west")) {
+        assertThat(create(http, board, "purse", "0").field("status")).isEqualTo("ok");
+      }
+      for (int move = 0; move < 3; move++) {
+        assertThat(edit(http, "'east': [1], 'west': [1]")).isEqualTo("confirmed");
+      }
+
+      for (String board : List.of("east", "west")) {
+        Http.Response past = http.insist("GET", "/v1/boards/" + board + "?seq=2", "");
+        assertThat(past.json().path("state").asInt(-1)).as(past.text()).isEqualTo(2);
+      }
     }
   }
 

@@ -55,6 +55,24 @@ class SmallHeapTest {
   }
 
   @Test
+  void whatPurgedBoardsLeaveInMemoryStopsNewBoardsBeforeItStopsEdits() {
+    SimulatedBoard north = fleet.createBoard("north", A, B, C);
+    int made = 0;
+    for (; made < 400; made++) {
+      SimulatedBoard trial = fleet.requestBoard("trial-" + made, 3, List.of(A, B, C));
+      fleet.runFor(Duration.ofSeconds(1));
+      if (!trial.isCreated()) {
+        break;
+      }
+      fleet.runUntil(fleet.requestDeletion(trial, A)::isFinal);
+    }
+
+    assertThat(made).isBetween(50, 170);
+    fleet.runUntil(
+        fleet.planner("ben").via(A).submit(north, Ops.book("c", "B1", 0, 1))::isConfirmed);
+  }
+
+  @Test
   void oneBoardMayFillThePoolOfAllLanesAndLeavesTheOthersLittle() {
     fleet = withSmallHeap(FleetLayout.of(4).withLanes(3));
     SimulatedBoard north = fleet.createBoard("north", A, B, C);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.base.Counter;
@@ -56,6 +57,9 @@ public final class SetAsideCopies {
   /** Above this number of copies, the oldest is deleted regardless of its age. */
   private static final int MAX_COPIES = 100_000;
 
+  /** The heap that a copy's description and the indexes of its ledgers take, as measured. */
+  private static final int HEAP_BYTES_PER_COPY = 2_500;
+
   private static final int REPEATS_PER_STEP = 16;
   private static final long REPEAT_PAUSE_NANOS = MILLISECONDS.toNanos(10);
   private static final long REPEAT_RETRY_NANOS = SECONDS.toNanos(1);
@@ -81,6 +85,8 @@ public final class SetAsideCopies {
 
   private Consumer<SetAsideCopy> lostListener = unused -> {};
   private Consumer<SetAsideCopy> dropListener = unused -> {};
+  private LongConsumer heapListener = unused -> {};
+  private long reportedHeapBytes;
   private Function<GroupId, String> labels = unused -> "";
   private long bytes;
   private long lostBytes;
@@ -134,6 +140,22 @@ public final class SetAsideCopies {
   /** Counts the copies that were declared lost. */
   public int lostCopies() {
     return lost.size();
+  }
+
+  /** Passes on the heap that the copies take now, and afterwards each change of that. */
+  public void followHeap(LongConsumer onChange) {
+    heapListener = onChange;
+    reportedHeapBytes = 0;
+    reportHeap();
+  }
+
+  private void reportHeap() {
+    long change =
+        (long) HEAP_BYTES_PER_COPY * (oldestFirst.size() + lost.size()) - reportedHeapBytes;
+    if (change != 0) {
+      reportedHeapBytes += change;
+      heapListener.accept(change);
+    }
   }
 
   /** Sets what gives the label of a replica that is about to be set aside as declared lost. */
@@ -331,6 +353,7 @@ public final class SetAsideCopies {
     numbers.set(copy.number());
     hour = Math.max(hour, copy.hour());
     SetAsideCopy.ledgerOf(copy.number(), log).onDivisionWanted(() -> divide(copy));
+    reportHeap();
   }
 
   /** The copy's own ledger lets go last, so a crash leaves either it or all of the parts. */
@@ -372,6 +395,7 @@ public final class SetAsideCopies {
       SetAsideCopy.ledgerOf(oldest.number(), log).erase();
       parts.erase(oldest);
       dropListener.accept(oldest);
+      reportHeap();
     }
   }
 

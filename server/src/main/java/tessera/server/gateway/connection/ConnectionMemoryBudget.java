@@ -99,6 +99,11 @@ public final class ConnectionMemoryBudget {
       return !(hasAbandoned && isTight()) && hasRoomFor(bytes);
     }
 
+    /** Returns whether the other accounts together are within the budget. */
+    public boolean isRoomLeftByOthers() {
+      return total.sum() - used < limit.getAsLong();
+    }
+
     public boolean isWithinAllowance(long bytes) {
       return isGuaranteed(used + bytes);
     }

@@ -10,7 +10,7 @@ public final class RequestCharge {
 
   private final ConnectionMemoryBudget.Account inFlight;
   private final String subject;
-  private final long bytes;
+  private long bytes;
   private int holders;
 
   public RequestCharge(ConnectionMemoryBudget.Account inFlight, String subject, long textBytes) {
@@ -28,6 +28,16 @@ public final class RequestCharge {
       inFlight.charge(bytes);
     }
     holders++;
+    return true;
+  }
+
+  /** Counts more memory until the last holder has released it, or returns false. */
+  public boolean tryAdd(long more) {
+    if (holders == 0 || !(inFlight.isWithinAllowance(more) || inFlight.isRoomLeftByOthers())) {
+      return false;
+    }
+    inFlight.charge(more);
+    bytes += more;
     return true;
   }
 

@@ -15,6 +15,7 @@ import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.connection.ServiceBridge;
 import tessera.server.gateway.json.ClientRequest;
 import tessera.server.gateway.json.RequestDeniedException;
+import tessera.server.gateway.json.ResponseJson;
 
 /**
  * A request that takes several steps within one timeout. The first step that fails answers it. Only
@@ -71,15 +72,20 @@ final class Errand {
 
   private <T extends Answer> void ask(
       Request request, Class<T> expected, Consumer<T> then, Consumer<Reply> otherwise) {
-    Consumer<Reply> next =
-        reply -> {
-          if (expected.isInstance(reply.answer())) {
-            then.accept(expected.cast(reply.answer()));
-          } else {
-            otherwise.accept(reply);
-          }
-        };
-    exchange.charged(charge -> bridge.submit(request, leftMillis(), charge, step(next)));
+    exchange.charged(
+        charge -> {
+          Consumer<Reply> next =
+              reply -> {
+                if (!expected.isInstance(reply.answer())) {
+                  otherwise.accept(reply);
+                } else if (charge.tryAdd(ResponseJson.bytes(reply.answer()))) {
+                  then.accept(expected.cast(reply.answer())); // The later steps may keep it.
+                } else {
+                  exchange.refuse(bridge.tooManyInFlight());
+                }
+              };
+          bridge.submit(request, leftMillis(), charge, step(next));
+        });
   }
 
   /** Submits the last request, whose reply is the errand's. */

@@ -1,4 +1,4 @@
-package tessera.kept;
+package tessera.board.history;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
