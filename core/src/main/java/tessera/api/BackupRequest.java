@@ -140,9 +140,8 @@ public sealed interface BackupRequest extends Request {
   /** A default read without the state. The answer is {@link Answer.Marked}. */
   record Mark(String board) implements Export {
     /**
-     * The answer to a command from before 7e778559, which is known by not asking for kept copies.
-     * It may misread the watermarks, or save an unread copy without its app. Nothing can restore
-     * such a file.
+     * The answer to a command that is older than the cluster's format. It would leave out what is
+     * new in a board, and call the file whole. Every backup marks its boards.
      */
     public static final Answer COMMAND_TOO_OLD =
         new Answer.Invalid(

@@ -25,7 +25,15 @@ public final class ArchiveFormat {
     return manifest.boards().stream()
         .map(board -> ArchiveRecords.copyIn(records.apply(board.records().get(0))))
         .mapToInt(copy -> ofState(copy.stateJson()))
-        .reduce(manifest.missing().isEmpty() ? PLAIN : INCOMPLETE, Math::max);
+        .reduce(ofManifest(manifest), Math::max);
+  }
+
+  /** An earlier release would drop the labels, deletions and bases of a traced board. */
+  static int ofManifest(BackupManifest manifest) {
+    if (!manifest.origin().boards().isEmpty()) {
+      return Formats.BOARD_MARKS;
+    }
+    return manifest.missing().isEmpty() ? PLAIN : INCOMPLETE;
   }
 
   private static int ofState(byte[] saved) {

@@ -32,6 +32,8 @@ import tessera.board.machine.BoardRefusals;
  *
  * <ol>
  *   <li><b>Copy</b> every board, and list the boards again.
+ *   <li><b>Note</b> every board's labels, deletion and retention. These precede the whole cut, so
+ *       no board is saved as deleted without the edits that emptied it.
  *   <li><b>Mark</b> every board by reading its current {@code seq}, and put its cut at that mark.
  *   <li><b>Close</b> the cut: while a move is inside the cut on one board and outside it on
  *       another, advance the other board's cut.
@@ -77,6 +79,7 @@ public final class Backup {
   /** The name in the cluster of each board in the manifest, which differs for a kept copy. */
   private final Map<String, String> sources = new HashMap<>();
 
+  private Traces traces;
   private int rounds;
 
   private long clusterId;
@@ -95,6 +98,7 @@ public final class Backup {
     this.cluster = cluster;
     this.archive = archive;
     this.width = width;
+    this.traces = new Traces(cluster);
   }
 
   public void start(Consumer<BackupManifest> done) {
@@ -147,7 +151,7 @@ public final class Backup {
                     boardBackups.values().stream().filter(BoardBackup::lacksApp).toList()) {
                   copyAgain(copy, "the app of " + copy.name() + " was not known");
                 }
-                continueOrRetry(this::markAll);
+                continueOrRetry(this::noteSettings);
               });
         });
   }
@@ -201,6 +205,21 @@ public final class Backup {
         then);
   }
 
+  private void noteSettings() {
+    traces = new Traces(cluster);
+    retainDays.clear();
+    Runnable askRetentions =
+        () -> {
+          missing.putAll(traces.missing());
+          boardBackups.keySet().removeAll(missing.keySet());
+          BoundedTaskRunner.run(boardBackups.keySet(), width, this::askRetention, this::markAll);
+        };
+    traces.gather(
+        boardBackups.keySet().stream().filter(name -> !KeptCopyName.matches(name)).toList(),
+        width,
+        askRetentions);
+  }
+
   /** Marks all boards before reading any history, so that the marks are close together in time. */
   private void markAll() {
     forEach(
@@ -246,11 +265,7 @@ public final class Backup {
    */
   private void close(Set<BoardBackup> markedSince) {
     if (sought.isEmpty() && retryReason.isEmpty()) {
-      BoundedTaskRunner.run(
-          boardBackups.keySet(),
-          width,
-          this::askRetention,
-          () -> BoardLister.gatherRetired(cluster, this::finish));
+      BoardLister.gatherRetired(cluster, this::finish);
       return;
     }
 
@@ -266,8 +281,8 @@ public final class Backup {
   }
 
   /**
-   * A server of format 11 does not know the request. A board that can only be read, is being
-   * deleted, or was deleted after the cut, has no retention.
+   * A server of format 11 does not know the request. A board that can only be read, or is being
+   * purged, has no retention.
    */
   private void askRetention(String board, Runnable next) {
     cluster.ask(
@@ -299,7 +314,7 @@ public final class Backup {
     BackupManifest saved = manifest.lacking(missing);
     writtenOff.addAll(retired.writtenOff());
     writtenOff.removeAll(boardBackups.keySet());
-    new OriginBackup(cluster, width, saved, sources).start(List.copyOf(writtenOff), done);
+    new OriginBackup(cluster, width, saved, sources, traces).start(List.copyOf(writtenOff), done);
   }
 
   /** Returns the boards of which the cluster may have history that {@link #addHistories} lacks. */

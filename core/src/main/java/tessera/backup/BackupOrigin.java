@@ -33,15 +33,6 @@ public record BackupOrigin(
    */
   public record Board(
       String branch, long timeMillis, EraId era, SavedTally tally, BoardMarks marks) {
-    /** A board that was purged after the cut is restored as deleted, without its labels. */
-    static final Board PURGED =
-        new Board(
-            "",
-            0,
-            EraId.FIRST,
-            SavedTally.UNKNOWN,
-            BoardMarks.NONE.then(BoardMarks.Condition.DELETED));
-
     public Board(String branch, long timeMillis) {
       this(branch, timeMillis, EraId.FIRST, SavedTally.UNKNOWN, BoardMarks.NONE);
     }

@@ -93,13 +93,10 @@ public final class BackupRequestHandler {
     } else if (!CreateBoardHandler.isValidRoster(spec.replicas(), spec.pinned())) {
       answer.accept(impossible("board " + spec.name() + " needs from 3 to 9 different servers"));
     } else {
-      var settings =
-          new BoardSettings(
-              spec.app(), spec.replicas(), spec.affinity(), spec.pinned(), spec.initDigest());
       directory.submit(
           new DirectoryChange.CreateBoard(
               spec.name(),
-              settings,
+              BoardSettings.of(spec),
               RestoreUpload.initFor(enter.origin()),
               serversDown.get(),
               enter.heapBytes() == 0 ? null : enter.heapBytes()),
@@ -194,14 +191,7 @@ public final class BackupRequestHandler {
 
   private static Answer.Listing.Entry describe(BoardEntry board) {
     BoardSettings made = board.settings();
-    var spec =
-        new BoardSpec(
-            board.name(),
-            made.app(),
-            board.replicas(),
-            made.affinity(),
-            made.pinned(),
-            made.initDigest());
+    BoardSpec spec = made.specOf(board.name()).placedAs(board.replicas(), made.pinned());
     return new Answer.Listing.Entry(spec, ServerId.hostsOf(board.roster().servers()));
   }
 

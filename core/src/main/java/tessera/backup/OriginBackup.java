@@ -1,118 +1,82 @@
 package tessera.backup;
 
 import static java.util.Objects.requireNonNullElse;
+import static tessera.backup.BackupException.expect;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.BoardMarks;
 import tessera.api.EraId;
-import tessera.api.KeptCopyName;
 import tessera.api.RecoveredName;
 import tessera.api.Report;
 import tessera.api.SavedTally;
 import tessera.base.Address;
-import tessera.board.machine.BoardRefusals;
 
-/**
- * Finds the {@link BackupOrigin} of a cut that is closed. Servers of an earlier format give none.
- * Otherwise a board that cannot be traced is missing, since only its trace has its labels and says
- * whether it is deleted.
- */
+/** Finds the {@link BackupOrigin} of a cut that is closed. */
 final class OriginBackup {
   private final ClusterClient cluster;
   private final int width;
   private final BackupManifest manifest;
   private final List<BackupManifest.Entry> boards;
   private final Map<String, String> sources;
-  private final Map<String, Report.Provenance> traced = new TreeMap<>();
-  private final Set<String> purged = new TreeSet<>();
+  private final Traces before;
+  private final Traces after;
   private final Map<String, String> missing = new TreeMap<>();
 
-  /** The boards whose request reached a server that knows of no traces. */
-  private final List<BackupManifest.Entry> notUnderstood = new ArrayList<>();
-
-  /** The sources are the boards' names in the cluster, by their names in the manifest. */
+  /**
+   * Prepares the pass.
+   *
+   * @param sources the boards' names in the cluster, by their names in the manifest
+   * @param before the traces from before the cut, which have the marks that belong to it
+   */
   OriginBackup(
-      ClusterClient cluster, int width, BackupManifest manifest, Map<String, String> sources) {
+      ClusterClient cluster,
+      int width,
+      BackupManifest manifest,
+      Map<String, String> sources,
+      Traces before) {
     this.cluster = cluster;
     this.width = width;
     this.manifest = manifest;
     this.boards = manifest.boards();
     this.sources = sources;
+    this.before = before;
+    this.after = new Traces(cluster);
   }
 
   void start(List<String> writtenOff, Consumer<BackupManifest> done) {
     cluster.ask(
         new BackupRequest.ListServers(),
         answer -> {
-          List<Address> servers =
-              answer instanceof Report.Roll roll
-                  ? roll.members().stream().map(Report.Site::address).toList()
-                  : List.of();
-          traceAll(
-              () ->
-                  findTallies(
-                      tallies ->
-                          done.accept(
-                              manifest
-                                  .lacking(missing)
-                                  .from(
-                                      new BackupOrigin(
-                                          servers, writtenOff, describeBoards(tallies))))));
+          List<Address> servers = addressesIn(answer);
+          Consumer<Map<String, SavedTally>> finish =
+              tallies -> {
+                var origin = new BackupOrigin(servers, writtenOff, describeBoards(tallies));
+                missing.putAll(after.missing());
+                done.accept(manifest.lacking(missing).from(origin));
+              };
+          after.gather(
+              boards.stream().map(this::sourceOf).toList(), width, () -> findTallies(finish));
         });
   }
 
-  /** One trace proves that the cluster has the format, so a server that denied it was behind. */
-  private void traceAll(Runnable then) {
-    BoundedTaskRunner.run(
-        boards,
-        width,
-        (board, next) -> trace(board, false, next),
-        () ->
-            BoundedTaskRunner.run(
-                traced.isEmpty() ? List.<BackupManifest.Entry>of() : notUnderstood,
-                width,
-                (board, next) -> trace(board, true, next),
-                then));
-  }
-
-  private void trace(BackupManifest.Entry board, boolean hasFormat, Runnable next) {
-    String name = board.spec().name();
-    String source = sources.getOrDefault(name, name);
-    cluster.ask(
-        new BackupRequest.Trace(source),
-        answer -> {
-          if (answer instanceof Report.Provenance provenance && !provenance.branch().isEmpty()) {
-            traced.put(name, provenance);
-          } else if (!KeptCopyName.matches(source)) { // A kept copy has no marks to lose.
-            onUntraced(board, answer, hasFormat);
-          }
-          next.run();
-        });
-  }
-
-  private void onUntraced(BackupManifest.Entry board, Answer answer, boolean hasFormat) {
-    String name = board.spec().name();
-    boolean deniesFormat =
-        answer instanceof Report.Provenance
-            || (answer instanceof Answer.Invalid invalid
-                && invalid.reason() == Answer.Invalid.Reason.MALFORMED);
-    if (BoardRefusals.saysDeleted(answer, name) || answer.equals(BoardRefusals.sealed())) {
-      purged.add(name);
-    } else if (!deniesFormat) {
-      missing.put(name, BackupException.explain(answer, "board " + name));
-    } else if (hasFormat) {
-      missing.put(name, "its labels were asked of a server that is behind; try again");
-    } else {
-      notUnderstood.add(board);
+  /** Without the addresses a restore would fence nobody, so only old servers may give none. */
+  private static List<Address> addressesIn(Answer answer) {
+    if (answer instanceof Answer.Invalid it && it.reason() == Answer.Invalid.Reason.MALFORMED) {
+      return List.of();
     }
+    return expect(Report.Roll.class, answer, "the directory").members().stream()
+        .map(Report.Site::address)
+        .toList();
+  }
+
+  private String sourceOf(BackupManifest.Entry board) {
+    return sources.getOrDefault(board.spec().name(), board.spec().name());
   }
 
   /** No move names a board that can only be read, so it needs no tally. */
@@ -120,7 +84,7 @@ final class OriginBackup {
     var tallies = new TallyBackup(cluster);
     for (BackupManifest.Entry board : boards) {
       String name = board.spec().name();
-      Report.Provenance found = traced.get(name);
+      Report.Provenance found = after.of(sourceOf(board));
       if (found == null || !isOnBranch(board, found)) {
         tallies.onUnknown();
       } else if (found.moves() != null) {
@@ -134,24 +98,30 @@ final class OriginBackup {
 
   private Map<String, BackupOrigin.Board> describeBoards(Map<String, SavedTally> tallies) {
     var described = new TreeMap<String, BackupOrigin.Board>();
-    purged.forEach(name -> described.put(name, BackupOrigin.Board.PURGED));
     for (BackupManifest.Entry board : boards) {
-      Report.Provenance found = traced.get(board.spec().name());
-      if (found != null) {
-        String branch = isOnBranch(board, found) ? found.branch() : "";
-        EraId era = EraId.parse(found.era()).upTo(board.seq());
-        SavedTally tally = tallies.getOrDefault(board.spec().name(), SavedTally.UNKNOWN);
+      String name = board.spec().name();
+      BoardMarks marks = before.marksFor(sourceOf(board), board.seq());
+      Report.Provenance found = after.of(sourceOf(board));
+      if (marks == null && hasMarks(found)) {
+        missing.put(name, Traces.BEHIND);
+      } else if (found != null) {
         described.put(
-            board.spec().name(),
+            name,
             new BackupOrigin.Board(
-                branch,
+                isOnBranch(board, found) ? found.branch() : "",
                 found.timeMillis(),
-                era,
-                tally,
-                requireNonNullElse(found.marks(), BoardMarks.NONE)));
+                EraId.parse(found.era()).upTo(board.seq()),
+                tallies.getOrDefault(name, SavedTally.UNKNOWN),
+                requireNonNullElse(marks, BoardMarks.NONE)));
+      } else if (marks != null) { // It has been purged since.
+        described.put(name, new BackupOrigin.Board("", 0, EraId.FIRST, SavedTally.UNKNOWN, marks));
       }
     }
     return described;
+  }
+
+  private static boolean hasMarks(Report.@Nullable Provenance found) {
+    return found != null && found.marks() != null && !found.marks().equals(BoardMarks.NONE);
   }
 
   /** A loss may have come after the cut, or a server that it left behind may have answered. */

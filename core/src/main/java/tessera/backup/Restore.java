@@ -19,6 +19,7 @@ import tessera.api.EraId;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.RestoreImage;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 
 /**
@@ -58,6 +59,7 @@ public final class Restore {
   private final int width;
   private final Consumer<Summary> done;
   private final Set<String> entered = new TreeSet<>();
+  private final Set<String> purged = new TreeSet<>();
 
   private List<ServerId> servers = List.of();
 
@@ -144,7 +146,21 @@ public final class Restore {
           "the backup comes from the future; is this machine's clock right? If it is, an earlier"
               + " restore ran on a clock that was ahead: use --keep-seqs");
     }
-    BoardLister.gather(cluster, this::inspect);
+    if (ArchiveFormat.ofManifest(archive.manifest()) < Formats.BOARD_MARKS) {
+      BoardLister.gather(cluster, this::inspect);
+      return;
+    }
+    // Servers that do not know this request would drop the labels and deletions without a word.
+    cluster.ask(
+        new BackupRequest.ListServers(),
+        answer -> {
+          if (answer instanceof Answer.Invalid it
+              && it.reason() == Answer.Invalid.Reason.MALFORMED) {
+            throw new BackupException("these servers are too old for this backup; upgrade them");
+          }
+          expect(Report.Roll.class, answer, "the directory");
+          BoardLister.gather(cluster, this::inspect);
+        });
   }
 
   /**
@@ -166,8 +182,20 @@ public final class Restore {
       BoardLister.gatherRetired(cluster, retired -> inspectRetired(retired.names()));
     } else {
       BoundedTaskRunner.run(
-          begun, width, (board, next) -> send(board, new byte[0], 0, next), () -> retireFrom(0));
+          begun, width, (board, next) -> send(board, new byte[0], 0, next), this::goOn);
     }
+  }
+
+  /** A cluster may have purged some of the boards since its restore ended. */
+  private void goOn() {
+    BoardLister.gatherRetired(
+        cluster,
+        retired -> {
+          if (!isUnfinished) {
+            purged.addAll(retired.names());
+          }
+          retireFrom(0);
+        });
   }
 
   private void inspectRetired(List<String> names) {
@@ -245,9 +273,7 @@ public final class Restore {
     boolean keepsPins = spec.pinned().size() == replicas && servers.containsAll(spec.pinned());
     shrunk += replicas < spec.replicas() ? 1 : 0;
     unpinned += keepsPins || spec.pinned().isEmpty() ? 0 : 1;
-    List<ServerId> pinned = keepsPins ? spec.pinned() : List.of();
-    return new BoardSpec(
-        spec.name(), spec.app(), replicas, spec.affinity(), pinned, spec.initDigest());
+    return spec.placedAs(replicas, keepsPins ? spec.pinned() : List.of());
   }
 
   private void load(BackupManifest.Entry board, Runnable next) {
@@ -350,6 +376,8 @@ public final class Restore {
   }
 
   private List<BackupManifest.Entry> boards() {
-    return archive.manifest().boards();
+    return archive.manifest().boards().stream()
+        .filter(it -> !purged.contains(it.spec().name()))
+        .toList();
   }
 }

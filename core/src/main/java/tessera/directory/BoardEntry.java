@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.RecoveredName;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -172,9 +173,11 @@ public record BoardEntry(
   /**
    * Whether a create request with these settings refers to this board, as created or as resized.
    */
-  public boolean fits(BoardSettings asked) {
+  public boolean fits(BoardSettings asked, int format) {
+    BoardSettings made = format >= Formats.CREATED_SETTINGS ? settings.asCreated() : settings;
     return asked.equals(settings)
-        || asked.equals(settings.withReplicas(replicas))
+        || asked.equals(made)
+        || asked.equals(made.withReplicas(replicas))
         || (!settings.isKnown() && asked.app().equals(settings.app()));
   }
 

@@ -3,6 +3,7 @@ package tessera.directory;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HexFormat;
 import java.util.List;
+import tessera.api.BoardSpec;
 import tessera.api.Request;
 import tessera.base.ServerId;
 
@@ -24,6 +25,20 @@ public record BoardSettings(
         request.affinity(),
         List.copyOf(request.servers()),
         HexFormat.of().formatHex(digest.toByteArray()));
+  }
+
+  public static BoardSettings of(BoardSpec spec) {
+    return new BoardSettings(
+        spec.app(), spec.replicas(), spec.affinity(), spec.pinned(), spec.initDigest());
+  }
+
+  public BoardSpec specOf(String board) {
+    return new BoardSpec(board, app, replicas, affinity, pinned, initDigest);
+  }
+
+  /** These differ for a board that was restored with another size, or without its pins. */
+  public BoardSettings asCreated() {
+    return of(specOf("").asCreated());
   }
 
   /** Returns settings for a board recovered from its replicas, which record only its app. */

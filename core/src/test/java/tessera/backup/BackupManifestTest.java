@@ -1,8 +1,10 @@
 package tessera.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.BoardSpec;
@@ -28,6 +30,18 @@ final class BackupManifestTest {
   @Test
   void aFileThatHasANameTwiceGivesTwoBoards() {
     assertThat(namesOf(List.of(), RESTORED, RESTORED)).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aKeptCopyIsFoundUnderTheNameThatItHadInItsCluster() {
+    var spec = new BoardSpec(COPY, "json", 3, "", List.of(), "");
+    var judged = new DedupWatermarks(0, List.of(), List.of());
+    var manifest =
+        new BackupManifest(List.of(new BackupManifest.Entry(spec, 1, judged, List.of())));
+    var archive = new BackupArchive(manifest, record -> new byte[0], List.of());
+
+    assertThat(archive.without(Set.of(COPY)).manifest().boards()).isEmpty();
+    assertThatThrownBy(() -> archive.stateOf(COPY)).hasMessageContaining("needs the app");
   }
 
   private static List<String> namesOf(List<String> retired, String... boards) {

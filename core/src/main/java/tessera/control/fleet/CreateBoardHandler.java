@@ -316,7 +316,9 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
      */
     void begin() {
       BoardEntry board = mirror.directory().board(request.board());
-      if (board != null && board.founding() == null && board.settings().equals(settings)) {
+      if (board != null
+          && board.founding() == null
+          && board.settings().asCreated().equals(settings)) {
         asking = true;
         router.submit(
             new Route(board.name(), board.group(), board.roster()),
@@ -350,7 +352,9 @@ public final class CreateBoardHandler implements DirectoryMirror.Listener {
         ask();
       } else if (mirror.seq() < enteredAtSeq) {
         deadlines.after(RETRY_NANOS, this::step);
-      } else if (board == null || board.isClosing() || !board.fits(settings)) {
+      } else if (board == null
+          || board.isClosing()
+          || !board.fits(settings, mirror.directory().format())) {
         fail(RoutingRefusals.overloaded("the board was deleted or resized meanwhile"));
       } else if (board.isNotedDeleted()) {
         confirmDeletion(board);

@@ -145,6 +145,9 @@ public final class Formats {
   /** A former member keeps its history, and lends from it, until the members lack none of it. */
   public static final int PARKED_HISTORIES = 13;
 
+  /** A restored board knows the size and the pins with which it was created. */
+  public static final int CREATED_SETTINGS = 14;
+
   /** Format 11 has wire version 8, and the two rise together from there. */
   private static final int WIRE_LAG = 3;
 

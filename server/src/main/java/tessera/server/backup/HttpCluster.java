@@ -28,6 +28,7 @@ import tessera.api.BackupRequest;
 import tessera.backup.ClusterClient;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardRefusals;
@@ -38,7 +39,8 @@ import tessera.board.machine.BoardRefusals;
  * others if that fails. Callbacks run on the thread that calls {@link #await}.
  */
 public final class HttpCluster implements ClusterClient, AutoCloseable {
-  private static final String PATH = "/v1/archival?timeoutMs=3000&copies=true&bases=true";
+  private static final String PATH =
+      "/v1/archival?timeoutMs=3000&copies=true&bases=true&x-format=" + Formats.DISK.newest();
   private static final int CONNECT_MILLIS = 2_000;
   private static final int READ_MILLIS = 5_000;
   private static final long FIRST_PAUSE_MILLIS = 10;

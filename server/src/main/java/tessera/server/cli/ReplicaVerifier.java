@@ -109,7 +109,7 @@ final class ReplicaVerifier {
   private void look() throws InterruptedException {
     Map<String, List<String>> rosters = new HashMap<>();
     for (JsonNode board : remote.get("/v1/boards").path("boards")) {
-      if (Set.of("ready", "moving").contains(board.path("state").asString())) {
+      if (Set.of("ready", "moving", "deleted").contains(board.path("state").asString())) {
         rosters.put(
             board.path("board").asString(),
             board.path("roster").valueStream().map(JsonNode::asString).toList());

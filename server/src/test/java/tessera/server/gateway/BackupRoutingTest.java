@@ -60,6 +60,15 @@ final class BackupRoutingTest {
   }
 
   @Test
+  void norOneThatIsOlderThanTheClustersFormat() throws Exception {
+    for (String query : List.of("copies=true", "copies=true&bases=true")) {
+      assertThat(server.admin().send("POST", "/v1/archival?" + query, "\2\5north").toString())
+          .contains("too old");
+    }
+    assertThat(server.requests).isEmpty();
+  }
+
+  @Test
   void aServerOfAnotherClusterShowsNeitherItsReplicasNorItsAuditLog() throws Exception {
     for (String route : List.of("/v1/replicas", "/v1/audit")) {
       assertThat(server.admin().get(route + "?cluster=c2").code()).isEqualTo(503);

@@ -140,7 +140,7 @@ class RestoreTest {
   @Test
   void oneThatIsStartedAgainLaterGoesOnWithTheBoardsThatItBegan() {
     OptionalLong earlier = seqOfNow();
-    var mortal = new Mortal(new SimulatedOperator(fleet, 1), 4);
+    var mortal = new Mortal(new SimulatedOperator(fleet, 1), 5);
     new Restore(mortal, PAST.archive(), 1, earlier, 1, unused -> {}).start();
     fleet.runFor(Duration.ofSeconds(2));
 

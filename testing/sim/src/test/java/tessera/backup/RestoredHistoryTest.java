@@ -74,6 +74,22 @@ final class RestoredHistoryTest {
   }
 
   @Test
+  void aHistoryWithoutBasesStillGivesTheStateAsOfTheRestore() {
+    UnaryOperator<Answer> withoutBases =
+        it -> it instanceof Answer.Edits page ? new Answer.Edits(page.events()) : it;
+    restore(
+        backUp(
+            way -> (request, then) -> way.ask(request, it -> then.accept(withoutBases.apply(it)))),
+        false);
+    var asOfNow = new PastRequest.AsOf("north", fleet.server(A).wallMillis());
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(ask(asOfNow)).hasFieldOrPropertyWithValue("hash", past.get(EDITS - 1).hash());
+    editAsNewClient("first");
+    assertThat(ask(asOfNow)).hasFieldOrPropertyWithValue("hash", past.get(EDITS - 1).hash());
+  }
+
+  @Test
   void editsThatHadExpiredOrWereLostAreNotPassedOverInSilence() {
     var gone = new Answer.Invalid(Answer.Invalid.Reason.GONE, "");
     restore(

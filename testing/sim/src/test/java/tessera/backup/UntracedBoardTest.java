@@ -52,11 +52,11 @@ final class UntracedBoardTest {
   }
 
   @Test
-  void aBoardThatIsPurgedBeforeItsTraceIsSavedAsDeleted() {
+  void aDeletedBoardThatIsPurgedAfterTheCutIsSavedAsDeleted() {
     var heldUp = new ArrayList<Runnable>();
     begin(
         (request, then) -> {
-          if (request.equals(TRACE)) {
+          if (request instanceof BackupRequest.ListServers) {
             heldUp.add(() -> operator.ask(request, then));
           } else {
             operator.ask(request, then);

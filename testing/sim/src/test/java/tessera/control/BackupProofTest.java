@@ -50,19 +50,19 @@ final class BackupProofTest extends NorthScenario {
   void norForOneThatALossHasOvertaken() {
     beginWithAnEditThatDMisses();
     var operator = new SimulatedOperator(fleet, 1);
-    var traces = new ArrayList<Runnable>();
+    var afterTheCut = new ArrayList<Runnable>();
     List<BackupArchive> overtaken =
         BackupOfFleet.begin(
             (request, answer) -> {
-              if (request instanceof BackupRequest.Trace) {
-                traces.add(() -> operator.ask(request, answer));
+              if (request instanceof BackupRequest.ListServers) {
+                afterTheCut.add(() -> operator.ask(request, answer));
               } else {
                 operator.ask(request, answer);
               }
             });
-    fleet.runUntil(() -> !traces.isEmpty());
+    fleet.runUntil(() -> !afterTheCut.isEmpty());
     loseEAndF();
-    traces.forEach(Runnable::run);
+    afterTheCut.forEach(Runnable::run);
     fleet.runUntil(() -> !overtaken.isEmpty());
 
     assertThat(reasonToKeep(overtaken.get(0).withoutHistory(), backUp()))

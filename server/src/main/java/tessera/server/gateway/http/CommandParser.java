@@ -3,10 +3,12 @@ package tessera.server.gateway.http;
 import static tessera.server.gateway.json.RequestDeniedException.malformed;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
 import tessera.base.Decoder;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.base.ServerId;
 import tessera.server.gateway.connection.RequestValidator;
@@ -80,6 +82,20 @@ public final class CommandParser {
       throw malformed("\"servers\" must name from 1 to " + most + " servers");
     }
     return message.servers.stream().distinct().map(CommandParser::server).toList();
+  }
+
+  /**
+   * Returns the newest format whose data the command that sent a backup's request can save. Those
+   * of earlier releases do not say it, but each has a parameter that the one before lacks.
+   */
+  static int formatOfBackupCommand(Map<String, List<String>> query) {
+    String said = query.getOrDefault("x-format", List.of("")).get(0);
+    if (said.matches("[0-9]{1,4}")) {
+      return Integer.parseInt(said);
+    } else if (query.containsKey("bases")) {
+      return Formats.BASES;
+    }
+    return query.containsKey("copies") ? Formats.SEALED_ERAS : Formats.FIRST_VERSIONED;
   }
 
   static BackupRequest archival(byte[] body) {

@@ -41,6 +41,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.Service;
 import tessera.api.StallDetector;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.base.MetricValues;
 import tessera.base.ServerId;
@@ -519,10 +520,15 @@ public final class HttpRoutes {
       }
       Function<Reply, FullHttpResponse> show =
           reply -> HttpResponses.encoded(request, forCommand(reply.answer()));
-      if (request instanceof BackupRequest.Mark && !query.containsKey("copies")) {
-        respond(HttpResponses.encoded(request, BackupRequest.Mark.COMMAND_TOO_OLD));
+      Runnable serve = () -> inNamedCluster(show, () -> administer(bearer, request, message, show));
+      int known = CommandParser.formatOfBackupCommand(query);
+      if (request instanceof BackupRequest.Mark && known < Formats.DISK.newest()) {
+        Runnable refuse =
+            () -> respond(HttpResponses.encoded(request, BackupRequest.Mark.COMMAND_TOO_OLD));
+        Consumer<Integer> judge = format -> (known < format ? refuse : serve).run();
+        charged(charge -> bridge.ask(Service::format, charge, judge, this::refuse));
       } else {
-        inNamedCluster(show, () -> administer(bearer, request, message, show));
+        serve.run();
       }
     }
 
