@@ -167,9 +167,7 @@ final class HistoryBackup {
   /** A board that is deleted or sealed, or has lost its name, serves no history any more. */
   private void onFailure(Answer answer) {
     boolean hasNone =
-        BoardRefusals.saysDeleted(answer, board)
-            || answer.equals(BoardRefusals.sealed())
-            || answer.equals(BoardRefusals.displaced(board));
+        BoardRefusals.saysDeleted(answer, board) || answer.equals(BoardRefusals.sealed());
     finish(false, !hasNone);
   }
 

@@ -96,6 +96,11 @@ final class MarkChange {
       answer.accept(failure);
     } else if (BoardRefusals.saysDeleted(failure, board)) {
       fleet.submit(new Command.FindPurged(board), deadlineNanos, answer);
+    } else if (failure.equals(BoardRefusals.displaced(board))) {
+      answer.accept(
+          new Answer.Invalid(
+              Answer.Invalid.Reason.NOT_POSSIBLE,
+              board + " could not be brought back, so erase it with `tessera board purge`"));
     } else if (!canOnlyBePurged(failure, board)) {
       answer.accept(failure);
     } else if (order.mayPurge()) {
@@ -110,8 +115,7 @@ final class MarkChange {
 
   private static boolean canOnlyBePurged(Answer failure, String board) {
     return failure.equals(BoardRefusals.keptCopy(board))
-        || failure.equals(BoardRefusals.writtenOff(board))
-        || failure.equals(BoardRefusals.displaced(board));
+        || failure.equals(BoardRefusals.writtenOff(board));
   }
 
   private void onSet(Answer given) {

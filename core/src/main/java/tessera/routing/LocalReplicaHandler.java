@@ -236,6 +236,10 @@ final class LocalReplicaHandler {
                       given instanceof Answer.Found found
                           ? renamed(found.snapshot(), name)
                           : given));
+    } else if (request instanceof Request.History history) {
+      board.queries().history(history, page -> answer.accept(renamed(page, name)));
+    } else if (request instanceof PastRequest.WithBases history) {
+      board.queries().past(history, page -> answer.accept(renamed(page, name)));
     } else if (request instanceof Request.EraCheck check) {
       board.queries().checkEra(check, answer);
     } else if (request instanceof BackupRequest.Export export) {
@@ -243,6 +247,15 @@ final class LocalReplicaHandler {
     } else {
       answer.accept(BoardRefusals.displaced(name));
     }
+  }
+
+  private static Answer renamed(Answer history, String name) {
+    return history instanceof Answer.Edits page
+        ? new Answer.Edits(
+            page.events().stream().map(edit -> edit.at(name, edit.seq())).toList(),
+            page.bases(),
+            page.next())
+        : history;
   }
 
   private static Answer renamed(Event.Snapshot shown, String name) {

@@ -91,7 +91,8 @@ final class ReportBuilder {
         moving.size(),
         moving.stream().limit(MAX_MOVES_SHOWN).map(ReportBuilder::entry).toList(),
         directory.boards().stream()
-            .filter(board -> !board.isDirectory() && board.roster().era() > 0)
+            .filter(board -> !board.isDirectory())
+            .filter(board -> board.roster().era() > 0 || board.isDisplaced())
             .map(BoardEntry::name)
             .limit(MAX_CHANGES_SHOWN)
             .toList(),

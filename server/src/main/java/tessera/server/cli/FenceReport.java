@@ -74,7 +74,7 @@ final class FenceReport {
           "the board goes on from this server's later era, and this side's copies freeze.";
       case "deleted" ->
           "the board's majority has deleted it on the other side, so it ends here too.";
-      default -> "this copy becomes a read-only kept copy.";
+      default -> "this copy becomes read-only, under a name that `tessera status` shows.";
     };
   }
 }

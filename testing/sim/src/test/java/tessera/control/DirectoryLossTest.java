@@ -21,6 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -272,6 +274,14 @@ class DirectoryLossTest extends FleetScenario {
     assertTurnedDown(move, D, Answer.Invalid.Reason.NOT_POSSIBLE, "can only be read");
     assertThat(BackupOfFleet.take(fleet).manifest().boards())
         .anyMatch(board -> board.spec().name().equals(displaced) && board.seq() == 2);
+    assertThat(((Answer.Edits) ask(new Request.History(displaced, 0, 9), A)).events())
+        .hasSize(2)
+        .allMatch(it -> it.board().equals(displaced));
+    assertThat(ask(new BackupRequest.ReadHistory(displaced, 0, 9), A))
+        .isInstanceOf(Answer.Edits.class);
+    assertThat(((Report.Fleet) ask(new Command.Status(), C)).recovered()).contains(displaced);
+    var deletion = new CatalogRequest.SetDeleted(displaced, true, true);
+    assertTurnedDown(deletion, D, Answer.Invalid.Reason.NOT_POSSIBLE, "purge");
     order(new Command.Delete(displaced), A);
     assertThat(seqOf("rotterdam", D)).isEqualTo(firstSeq + 1);
   }
