@@ -16,9 +16,13 @@ interface Board {
   askedAt?: number;
 }
 
-/** Whether the first era led to the second, so that a lagging server may still show it. */
+/**
+ * Whether the first era led to the second, so that a lagging server may still show it. An id names
+ * only the latest eras, each after a dot, and that of a board's first era has none.
+ */
 export function isEarlierEra(era: string, other: string): boolean {
-  return era !== other && other.startsWith(era);
+  const last = era.lastIndexOf(".");
+  return era !== other && (last < 0 ? other.startsWith(era) : other.includes(era.slice(last)));
 }
 
 /** How far this client has confirmed or shown each board, and in which era. */

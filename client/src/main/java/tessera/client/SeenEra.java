@@ -19,9 +19,13 @@ final class SeenEra {
     this.seq = seq;
   }
 
-  /** Whether the other era led to this one, so that a lagging server may still show it. */
+  /**
+   * Whether the other era led to this one, so that a lagging server may still show it. An id names
+   * only the latest eras, each after a dot.
+   */
   boolean follows(String other) {
-    return id.startsWith(other);
+    int last = other.lastIndexOf('.');
+    return last < 0 ? id.startsWith(other) : id.contains(other.substring(last));
   }
 
   /** Returns the JSON by which an edit says where its versions come from. */

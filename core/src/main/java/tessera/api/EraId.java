@@ -33,11 +33,28 @@ public record EraId(List<Start> starts) {
     starts = List.copyOf(starts.subList(Math.max(0, starts.size() - MAX_STARTS), starts.size()));
   }
 
-  /** Returns the id of an era that follows this one. */
+  /**
+   * Returns the id of an era that follows this one. If that is too long, its two oldest eras become
+   * one that no client has seen, so that their numbers are taken for no other era's.
+   */
   public EraId then(long firstSeq, long random) {
+    List<Start> longer = startsThen(firstSeq, random);
+    if (longer.size() > MAX_STARTS) {
+      Start oldest = longer.remove(0);
+      longer.set(0, new Start(oldest.seq(), 31 * oldest.random() + ~longer.get(0).random()));
+    }
+    return new EraId(longer);
+  }
+
+  /** The same before format 14, in which the oldest era is left out. */
+  public EraId thenForgetting(long firstSeq, long random) {
+    return new EraId(startsThen(firstSeq, random));
+  }
+
+  private List<Start> startsThen(long firstSeq, long random) {
     var longer = new ArrayList<>(upTo(firstSeq - 1).starts);
     longer.add(new Start(firstSeq, random));
-    return new EraId(longer);
+    return longer;
   }
 
   /** Returns the id that the board had at this {@code seq}. */
@@ -105,7 +122,7 @@ public record EraId(List<Start> starts) {
     return new EraId(starts);
   }
 
-  /** The client libraries take an era for an earlier one if its text begins that of the other. */
+  /** The client libraries take an era for an earlier one if the other's text has its last part. */
   @Override
   public String toString() {
     var text = new StringBuilder(FIRST_TEXT);

@@ -36,6 +36,18 @@ class EraIdTest {
   }
 
   @Test
+  void anEraThatIsNoLongerNamedSharesNoNumberThatALaterOneMayHaveUsedAgain() {
+    EraId era = PARENT;
+    for (int loss = 2; loss < 20; loss++) {
+      era = era.then(100L * loss, loss);
+
+      assertThat(era.sharedThrough(EraId.FIRST)).isEqualTo(99);
+      assertThat(era.sharedThrough(PARENT)).isBetween(99L, 199L);
+      assertThat(era.sharedThrough(era.upTo(150))).isGreaterThanOrEqualTo(150);
+    }
+  }
+
+  @Test
   void aMarkIsAnIdWithAnOptionalSeq() {
     assertThat(EraMark.parse(PARENT + "@120")).isEqualTo(new EraMark(PARENT, 120));
     assertThat(EraMark.parse("0")).isEqualTo(new EraMark(EraId.FIRST, Long.MAX_VALUE));

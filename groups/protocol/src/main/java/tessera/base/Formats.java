@@ -106,6 +106,15 @@ public final class Formats {
   /** A recovery's list of awaited servers cannot bring back a stranger that has been removed. */
   public static final int EXCUSED_STRANGERS = 13;
 
+  /** A side is fenced by one that has edits of its own, and a restore can be a trial. */
+  public static final int CONTESTED_SIDES = 14;
+
+  /** A recovery records its awaited strangers with its id, and only an operator excuses them. */
+  public static final int KEPT_STRANGERS = 14;
+
+  /** The id of a board's ninth era joins its two oldest, instead of leaving one out. */
+  public static final int MERGED_ERAS = 14;
+
   /** A board is told that an edit has no {@code at}, and can be set to require one. */
   public static final int UNDATED_EDITS = 13;
 
