@@ -11,6 +11,7 @@ import tessera.api.Request.FoundCluster;
 import tessera.base.Address;
 import tessera.base.ClusterId;
 import tessera.base.ServerId;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.group.ServerIdentity;
 import tessera.link.Claim;
@@ -24,6 +25,9 @@ import tessera.runtime.Clock;
  *
  * <p>Only the lineage of the id is compared. A restore and a recovered directory keep that, and
  * must not need every server's settings to change.
+ *
+ * <p>A seed that is not pinned still keeps a <em>note</em> once its cluster has servers besides the
+ * seeds, since those may outlive a wipe of all seeds. The note only makes it refuse {@code init}.
  */
 public final class ClusterPin implements DirectoryMirror.Listener {
   /** The data folder is of another cluster, so another start would not help. */
@@ -47,6 +51,8 @@ public final class ClusterPin implements DirectoryMirror.Listener {
   private long pinned;
   private @Nullable LongConsumer store;
   private boolean isRecorded;
+  private @Nullable String foundNote;
+  private @Nullable Runnable noteWriter;
 
   /** The first argument is an id that the cluster has or has had, or 0 for no pin. */
   public ClusterPin(
@@ -93,6 +99,34 @@ public final class ClusterPin implements DirectoryMirror.Listener {
     follow(identity.cluster());
   }
 
+  /**
+   * Has this server keep a note outside its data folder, if it is a seed.
+   *
+   * @param found where an earlier process has left one, if it has
+   */
+  public void keepNote(@Nullable String found, Runnable writer) {
+    foundNote = found;
+    noteWriter = writer;
+    if (found != null) {
+      timer.setWithin(0);
+    }
+    noteOtherServers();
+  }
+
+  private void noteOtherServers() {
+    Runnable writer = noteWriter;
+    if (writer != null && seeds.includeThisServer() && hasOtherServers(mirror.directory())) {
+      noteWriter = null;
+      writer.run();
+    }
+  }
+
+  /** Only a large fleet has excerpts. */
+  private boolean hasOtherServers(Directory copy) {
+    return !copy.isWhole()
+        || copy.positions().stream().anyMatch(it -> !seeds.include(it.server().address()));
+  }
+
   private boolean excludes(long cluster) {
     return cluster != 0
         && pinned != 0
@@ -109,7 +143,12 @@ public final class ClusterPin implements DirectoryMirror.Listener {
 
   /** Says why this server, which has no cluster, takes no part in that founding. */
   Optional<String> objectionTo(FoundCluster request) {
-    if (pinned == 0 || (isRestore(request) && lineageFor(request) == ClusterId.lineageOf(pinned))) {
+    if (pinned == 0 && foundNote != null && !isRestore(request)) {
+      return Optional.of(
+          "was a seed of a cluster that has other servers, and has yet to find them: let it rejoin, or restore a backup. For a new cluster, use a new secret, or delete %s and restart"
+              .formatted(foundNote));
+    } else if (pinned == 0
+        || (isRestore(request) && lineageFor(request) == ClusterId.lineageOf(pinned))) {
       return Optional.empty();
     }
     String remedy =
@@ -149,6 +188,7 @@ public final class ClusterPin implements DirectoryMirror.Listener {
   @Override
   public void onAdvanced(Event event) {
     follow(mirror.directory().cluster());
+    noteOtherServers();
   }
 
   private void follow(long cluster) {

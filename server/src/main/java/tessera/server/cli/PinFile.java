@@ -97,19 +97,25 @@ final class PinFile {
     }
     recorded = cluster;
     try {
-      Path draft = Files.createTempFile(folder, ".pin", ".new");
-      try (FileChannel out = FileChannel.open(draft, WRITE)) {
-        Files.writeString(draft, Long.toHexString(cluster) + "\n", ISO_8859_1);
-        sync.force(out, draft, true);
-        Files.move(draft, path, ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(draft);
-      }
-      try (FileChannel entries = FileChannel.open(folder, READ)) {
-        sync.force(entries, folder, true);
-      }
+      replace(path, Long.toHexString(cluster) + "\n", sync);
     } catch (IOException e) {
       fatal.accept("cannot write --pin-file " + path + ": " + e);
+    }
+  }
+
+  /** Returns once the text is on disk. A crash leaves the former text or this one. */
+  static void replace(Path file, String text, FileSync sync) throws IOException {
+    Path folder = Files.createDirectories(requireNonNull(file.getParent()));
+    Path draft = Files.createTempFile(folder, ".pin", ".new");
+    try (FileChannel out = FileChannel.open(draft, WRITE)) {
+      Files.writeString(draft, text, ISO_8859_1);
+      sync.force(out, draft, true);
+      Files.move(draft, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+    try (FileChannel entries = FileChannel.open(folder, READ)) {
+      sync.force(entries, folder, true);
     }
   }
 }

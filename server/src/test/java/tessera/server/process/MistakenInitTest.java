@@ -1,8 +1,11 @@
 package tessera.server.process;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,6 +78,29 @@ final class MistakenInitTest {
   }
 
   @Test
+  void seedsWithoutAPinRefuseItIfTheirClusterHasOtherServers(
+      @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 4)) {
+      cluster.found();
+      List<ProcessCluster.Server> seeds = cluster.servers.subList(0, 3);
+      Await.until("the seeds have their notes", () -> notesIn(dir).size() == 3);
+      cluster.server("s4").kill();
+
+      wipe(seeds);
+      LaunchedProcess init = cluster.init();
+      assertThat(init.exitCode()).isEqualTo(1);
+      assertThat(init.err()).contains("was a seed of a cluster that has other servers", ".seed");
+
+      seeds.forEach(ProcessCluster.Server::kill);
+      deleteNotesIn(dir);
+      wipe(seeds);
+      assertThat(cluster.init().exitCode()).isZero();
+      wipe(seeds);
+      assertThat(cluster.init().exitCode()).as("init after the seeds were alone").isZero();
+    }
+  }
+
+  @Test
   void theSecondClusterIsFencedAndItsPinFollowsAnAdoption(@TempDir(cleanup = ON_SUCCESS) Path dir)
       throws Exception {
     try (var cluster = new ProcessCluster(dir, 4)) {
@@ -83,6 +109,8 @@ final class MistakenInitTest {
       ProcessCluster.Server survivor = cluster.server("s4");
       Path pin = dir.resolve("pin");
       seeds.forEach(seed -> seed.flags = List.of("--pin-file=" + pin));
+      Await.until("the seeds have their notes", () -> notesIn(dir).size() == 3);
+      deleteNotesIn(dir);
       survivor.process().pause();
       wipe(seeds);
       assertThat(cluster.init().exitCode()).isZero();
@@ -98,6 +126,16 @@ final class MistakenInitTest {
         seed.awaitReady();
       }
       assertThat(pin).hasContent(survivor.http.insist("GET", "/v1/cluster", "").field("id"));
+    }
+  }
+
+  private static List<File> notesIn(Path dir) {
+    return List.of(requireNonNull(dir.toFile().listFiles((in, name) -> name.endsWith(".seed"))));
+  }
+
+  private static void deleteNotesIn(Path dir) throws IOException {
+    for (File note : notesIn(dir)) {
+      Files.delete(note.toPath());
     }
   }
 
