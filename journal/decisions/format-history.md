@@ -145,3 +145,11 @@ Format 13 adds these:
 | A restored board | The tally of moves in its image, and its snapshot's mark that this was whole. |
 | A restored directory | The cluster of its backup, that cluster's addresses, and whether it replaces it. Its servers say the first and the last when they meet another directory. |
 | A board's outcomes | The name of the earlier try that has confirmed a retry, a flag on an edit without `at`, a forwarded edit's `sentIn`, and the setting that requires `at`, which snapshots and backups hold as a tombstone. |
+
+## Format 14
+
+| where | what |
+| --- | --- |
+| The directory | A rival's mark that it has edits of its own, a restore's mark that it is a trial, and the strangers that a recovery records with its id. A repeated restore adds to the old cluster's addresses. |
+| A lane | The cluster's id at its latest change, the time of its last edit, and when it left each ancestor. Servers tell each other the first two when they meet. |
+| A board's era | Its id joins its two oldest eras instead of leaving one out. |

@@ -2,6 +2,8 @@
 
 **Decision:** a restarted process whose boot mark proves its disk uses that proof as soon as the directory, asked after this start, lists the same era. The directory's own members use theirs after 10 s, unless they have been fenced by then.
 
+**Revised:** the 10 s [booked a berth twice](../bugs/lost-directory-trusts-itself.md), and are gone. The directory's members wait for `vouch`.
+
 ## The problem
 
 [An heir waited for a proven peer](restart-beside-a-dead-server.md#choices-within-the-design). So if a service manager restarted both living members of a board at once, the board waited for `vouch`, although both disks were provably current (`ConnectedMajorityTest.twoOfThreeGoOnAfterTheyRestartTogether`).

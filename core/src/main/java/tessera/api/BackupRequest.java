@@ -34,7 +34,7 @@ public sealed interface BackupRequest extends Request {
       case 14 -> new Trace(in.string());
       case 15 -> new ListServers();
       case 16 -> new Probe(in.list(Address::read));
-      case 17 -> new Succeed(in.fixed64(), in.flag(), in.list(Address::read));
+      case 17, 37 -> new Succeed(in.fixed64(), in.flag(), in.list(Address::read), kind == 37);
       default -> throw new MalformedException("unknown archival request " + kind);
     };
   }
@@ -226,7 +226,12 @@ public sealed interface BackupRequest extends Request {
    * Records the cluster's {@link Succession}, and where the servers of its source ran. The answer
    * is {@link Answer.Created}, which is not fresh if this cluster does not come from that source.
    */
-  record Succeed(long source, boolean replaces, List<Address> servers) implements BackupRequest {
+  record Succeed(long source, boolean replaces, List<Address> servers, boolean isTrial)
+      implements BackupRequest {
+    public Succeed(long source, boolean replaces, List<Address> servers) {
+      this(source, replaces, servers, false);
+    }
+
     @Override
     public String board() {
       return "";
@@ -234,7 +239,7 @@ public sealed interface BackupRequest extends Request {
 
     @Override
     public void write(Encoder out) {
-      out.number(17).fixed64(source).flag(replaces).list(servers, Address::write);
+      out.number(isTrial ? 37 : 17).fixed64(source).flag(replaces).list(servers, Address::write);
     }
   }
 

@@ -180,8 +180,18 @@ public sealed interface Command extends Request {
      * @param directory the servers that it is on, which a stale mirror may not know
      * @param successor present before that era begins. The servers then report once they have
      *     agreed to take this id
+     * @param strangers present with the successor, unless the sender's build is before format 14.
+     *     The directory's servers then also store these names, for which the era must wait
      */
-    public record RollCall(int era, List<ServerId> directory, @Nullable ClusterId successor) {}
+    public record RollCall(
+        int era,
+        List<ServerId> directory,
+        @Nullable ClusterId successor,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ServerId> strangers) {
+      public RollCall(int era, List<ServerId> directory, @Nullable ClusterId successor) {
+        this(era, directory, successor, null);
+      }
+    }
   }
 
   /** Asks another server for its own {@link Report.Copies}. */

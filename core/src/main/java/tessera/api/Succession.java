@@ -1,5 +1,6 @@
 package tessera.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 import tessera.base.ClusterId;
 
@@ -9,8 +10,27 @@ import tessera.base.ClusterId;
  * @param source the cluster that its backup was taken of, or 0 if that is not known
  * @param replaces whether the operator has said that this cluster takes that one's place
  * @param founded the time of its own founding, in seconds
+ * @param isTrial true if the operator has said that this cluster must never stop that one. It is
+ *     left out otherwise, and before format 14
  */
-public record Succession(long source, boolean replaces, long founded) {
+public record Succession(
+    long source,
+    boolean replaces,
+    long founded,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isTrial) {
+  public Succession {
+    isTrial = (Boolean.TRUE.equals(isTrial) && !replaces) ? true : null;
+  }
+
+  public Succession(long source, boolean replaces, long founded) {
+    this(source, replaces, founded, null);
+  }
+
+  /** Whether the cluster gives way to any server of its source, whatever edits it has. */
+  public boolean yields() {
+    return isTrial != null;
+  }
+
   /**
    * Whether the cluster with this succession comes after another one, which is not its kin. Of two
    * that were restored in one lineage, neither from the other, only the clocks can tell. That

@@ -118,7 +118,11 @@ public final class BackupRequestHandler {
 
   public void succeed(BackupRequest.Succeed request, long deadlineNanos, Consumer<Answer> answer) {
     directory.submit(
-        new DirectoryChange.Succeed(request.source(), request.replaces(), request.servers()),
+        new DirectoryChange.Succeed(
+            request.source(),
+            request.replaces(),
+            request.servers(),
+            request.isTrial() ? true : null),
         deadlineNanos,
         outcome -> answer.accept(toAnswer(DirectoryApp.NAME, outcome)));
   }

@@ -678,7 +678,7 @@ public final class Directory implements State, StreamedState, EraAware {
     } else if (change instanceof DirectoryChange.ForgetCopy order) {
       return copies.forget(order, this::isRemoved);
     } else if (change instanceof DirectoryChange.RecordId record) {
-      return recoveryRules().recordId(record.cluster());
+      return recoveryRules().recordId(record);
     } else if (change instanceof DirectoryChange.NoteAdoption) {
       header = header.adopting();
       return Optional.empty();
@@ -894,9 +894,16 @@ public final class Directory implements State, StreamedState, EraAware {
       return ChangeRejection.STALE.because("the cluster does not come from that backup");
     }
     boolean didReplace = known != null && isRepeated && known.replaces();
+    boolean isTrial = change.isTrial() != null || (known != null && isRepeated && known.yields());
     header =
-        header.with(new Succession(change.source(), didReplace || change.replaces(), founded()));
-    setFormerServers(change.servers());
+        header.with(
+            new Succession(change.source(), didReplace || change.replaces(), founded(), isTrial));
+    // Another backup of that cluster may lack some of its addresses, or all.
+    boolean keepsFormer = isRepeated && format() >= Formats.CONTESTED_SIDES;
+    setFormerServers(
+        keepsFormer
+            ? Stream.concat(formerServers.stream(), change.servers().stream()).distinct().toList()
+            : change.servers());
     if (change.replaces() && !didReplace) {
       header = header.with(fence().withOnlyKinOf(clusterId()));
     }

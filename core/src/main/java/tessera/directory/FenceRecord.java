@@ -8,8 +8,8 @@ import tessera.base.Address;
 import tessera.base.ClusterId;
 
 /**
- * The servers of other directories that this one does not outrank. It is part of the header, so
- * every excerpt has it, and a server is fenced even if it never meets them itself.
+ * The servers of other directories that this one must not serve beside. It is part of the header,
+ * so every excerpt has it, and a server is fenced even if it never meets them itself.
  *
  * @param cluster the id under which they were met. A directory that is recovered starts afresh
  * @param lifts how often servers were struck off. A report from before that is out of date
@@ -30,7 +30,7 @@ public record FenceRecord(long cluster, int lifts, List<Standing> rivals) {
   public Optional<FenceRecord> with(Standing rival) {
     var next = new ArrayList<>(rivals);
     next.removeIf(known -> known.address().equals(rival.address()));
-    next.add(rival);
+    next.add(rivals.stream().reduce(rival, Standing::after));
     return covers(rival) || next.size() > MAX_RIVALS
         ? Optional.empty()
         : Optional.of(new FenceRecord(cluster, lifts, next));

@@ -34,13 +34,23 @@ record RecoveryRules(Directory directory, ServerRules servers) {
         directory.put(board.boundFor(List.of()));
       }
     }
-    if (directory.awaitedServers().contains(Era.UNLISTED)) {
-      // No edit was kept for certain, so every server has something to offer.
-      directory.setEra(
-          era.succeededBy(own.era(), 0, completeBelow).withAwaited(List.of(Era.UNLISTED)));
-    } else {
-      directory.setEra(era.succeededBy(own.era(), keptSeq, completeBelow));
-    }
+    // If no edit was kept for certain, every server has something to offer.
+    boolean isUnsure = directory.awaitedServers().contains(Era.UNLISTED);
+    List<ServerId> unlisted = isUnsure ? List.of(Era.UNLISTED) : List.of();
+    directory.setEra(
+        era.succeededBy(own.era(), isUnsure ? 0 : keptSeq, completeBelow)
+            .withAwaited(union(unlisted, keptStrangers())));
+  }
+
+  /** Returns the awaited servers that have no record. Only joining or a removal excuses them. */
+  private List<ServerId> keptStrangers() {
+    return directory.format() < Formats.KEPT_STRANGERS
+        ? List.of()
+        : directory.awaitedServers().stream().filter(it -> directory.position(it) == null).toList();
+  }
+
+  private static List<ServerId> union(List<ServerId> some, List<ServerId> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().toList();
   }
 
   /**
@@ -60,17 +70,23 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     return whole;
   }
 
-  Optional<Rejection> recordId(ClusterId id) {
+  Optional<Rejection> recordId(DirectoryChange.RecordId record) {
+    ClusterId id = record.cluster();
     if (!directory.awaitsId() || id.generation() != directory.eraNumber()) {
       return ChangeRejection.STALE.because("the directory has its id, or is in another era");
     }
     directory.setId(id);
+    if (record.strangers() != null) {
+      await(record.strangers());
+    }
     return Optional.empty();
   }
 
   Optional<Rejection> endRecovery(DirectoryChange.EndRecovery end) {
     if (isOver(end.era())) {
       return ChangeRejection.STALE.because("that recovery is over");
+    } else if (dropsStrangers(List.of())) {
+      return ChangeRejection.STALE.because("a server without a record is still awaited");
     }
     directory.setEra(directory.era().recovered());
     return Optional.empty();
@@ -83,9 +99,17 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     } else if (directory.format() >= Formats.EXCUSED_STRANGERS
         && await.servers().stream().anyMatch(this::isExcusedStranger)) {
       return ChangeRejection.STALE.because("a server has been removed since the list was made");
+    } else if (dropsStrangers(await.servers())) {
+      return ChangeRejection.STALE.because("a server has been named since the list was made");
     }
     directory.setEra(directory.era().awaiting(await.servers()));
     return Optional.empty();
+  }
+
+  /** The names come with the id, so no list is complete before that. */
+  private boolean dropsStrangers(List<ServerId> awaited) {
+    return directory.format() >= Formats.KEPT_STRANGERS
+        && (directory.awaitsId() || !awaited.containsAll(keptStrangers()));
   }
 
   private boolean isExcusedStranger(ServerId server) {
@@ -96,10 +120,12 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     if (isOver(await.era())) {
       return ChangeRejection.STALE.because("that recovery is over");
     }
-    Stream<ServerId> all =
-        Stream.concat(directory.awaitedServers().stream(), await.servers().stream());
-    directory.setEra(directory.era().withAwaited(all.distinct().toList()));
+    await(await.servers());
     return Optional.empty();
+  }
+
+  private void await(List<ServerId> strangers) {
+    directory.setEra(directory.era().withAwaited(union(directory.awaitedServers(), strangers)));
   }
 
   private boolean isOver(int era) {

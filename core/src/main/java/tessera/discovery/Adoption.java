@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -110,6 +111,7 @@ public final class Adoption {
   private final Clock.Timer reviewer;
   private final Set<Long> formerIds = new HashSet<>();
   private long adoptedNanos;
+  private Consumer<ClusterId> listener = unused -> {};
 
   public Adoption(
       ServerIdentity identity,
@@ -136,6 +138,11 @@ public final class Adoption {
       reviewer.setAfter(0);
     }
     links.useForeignListener(this::onClusterMet);
+  }
+
+  /** Sets who is told of each cluster that this server has left. */
+  public void useListener(Consumer<ClusterId> listener) {
+    this.listener = listener;
   }
 
   public ClusterId cluster() {
@@ -240,6 +247,7 @@ public final class Adoption {
       formerIds.add(own.id());
       identity.join(target);
       adoptedNanos = clock.nanos();
+      listener.accept(own);
       LOG.info("This server leaves cluster {}, and is adopted by {}", own, target);
     }
     if (!members.isEmpty()) {

@@ -54,6 +54,7 @@ public final class Fence implements DirectoryMirror.Listener {
   private final Siblings<Fence> lanes;
   private final ServerIdentity identity;
   private final DirectoryMirror mirror;
+  private final OwnEdits ownEdits;
   private final LocalRivals local;
   private final List<Runnable> listeners = new ArrayList<>();
   private List<Standing> rivals = List.of();
@@ -67,13 +68,16 @@ public final class Fence implements DirectoryMirror.Listener {
       Siblings<Fence> lanes,
       ServerIdentity identity,
       DirectoryMirror mirror,
+      OwnEdits ownEdits,
       Log log,
       Metrics metrics) {
     this.self = self;
     this.lanes = lanes;
     this.identity = identity;
     this.mirror = mirror;
+    this.ownEdits = ownEdits;
     this.local = new LocalRivals(log);
+    rivalsByLane.put(lanes.own(), List.of());
     mirror.addListener(this);
     metrics.gauge(
         "fenced",
@@ -98,6 +102,16 @@ public final class Fence implements DirectoryMirror.Listener {
   /** Returns what a fenced server answers, or null if this one may serve. */
   public Answer.@Nullable Refused refusal() {
     return refusal;
+  }
+
+  /**
+   * Like {@link #refusalOf}, but counts a change that goes on among this side's {@link OwnEdits}.
+   */
+  public Answer.@Nullable Refused admit(Request request) {
+    if (refusal == null) {
+      ownEdits.onAdmitted(request);
+    }
+    return refusalOf(request);
   }
 
   /** Returns the answer to a request that the fence stops, or null if it may go on. */

@@ -22,8 +22,8 @@ import tessera.runtime.Clock;
  * without it since before it was fenced. Any other member binds its directory, which would
  * otherwise take the clients back without a command.
  *
- * <p>A restored cluster that does not replace this one fences it only while the directory is
- * silent. That fence binds nobody, since the restore may be a trial.
+ * <p>A restored cluster that neither replaces this one nor has edits of its own fences it only
+ * while the directory is silent. That fence binds nobody.
  */
 public final class FenceRecorder {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
@@ -87,7 +87,9 @@ public final class FenceRecorder {
   private void onChecked(Health health) {
     if (health != Health.SILENT) {
       ClusterId own = mirror.directory().clusterId();
-      fence.forgetUnrecorded(it -> !it.rival().works() && !own.isKinOf(it.rival().cluster()));
+      fence.forgetUnrecorded(
+          it ->
+              !it.rival().works() && !it.rival().contests() && !own.isKinOf(it.rival().cluster()));
     }
     if (health == Health.SILENT || !fence.isMirrorCurrent()) {
       pause();

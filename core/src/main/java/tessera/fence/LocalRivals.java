@@ -57,8 +57,7 @@ final class LocalRivals {
 
   void put(long ownCluster, Standing rival, int lifts) {
     Entry known = entries.get(rival.address());
-    var entry =
-        new Entry(known != null && known.rival().covers(rival) ? known.rival() : rival, lifts);
+    var entry = new Entry(known == null ? rival : rival.after(known.rival()), lifts);
     if (known == null ? entries.size() < FenceRecord.MAX_RIVALS : !known.equals(entry)) {
       cluster = entries.isEmpty() ? ownCluster : cluster;
       entries.put(rival.address(), entry);

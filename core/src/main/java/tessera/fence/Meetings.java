@@ -13,11 +13,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Report.Introduction.Activity;
 import tessera.api.Siblings;
 import tessera.api.Standing;
 import tessera.api.Succession;
@@ -42,7 +44,8 @@ import tessera.runtime.Clock;
  *
  * <p>The verdict ranks <em>kin</em>: directories that were recovered from one. A restored cluster
  * outranks the one that it {@linkplain Succession#follows follows} if the operator has said that it
- * replaces it. Otherwise it may be a trial, and outranks only a directory that is silent.
+ * replaces it, and outranks nobody if it is a trial. If the operator has said neither, it outranks
+ * only a directory that is silent, and the {@link OwnEdits} of each side fence the other.
  *
  * <p>Two servers meet through their first lanes. Any other lane meets only its own server's lanes.
  */
@@ -69,6 +72,7 @@ public final class Meetings implements ClusterCheck.Fencing {
   private final FenceRecorder recorder;
   private final DirectoryProbe probe;
   private final DirectoryUptime uptime;
+  private final OwnEdits ownEdits;
   private final DirectoryMirror mirror;
   private final ForeignCalls calls;
   private final Clock clock;
@@ -80,6 +84,7 @@ public final class Meetings implements ClusterCheck.Fencing {
 
   private final Set<Long> strangers = new LinkedHashSet<>();
   private int turn;
+  private int recordedTurn;
 
   public Meetings(
       Report.Site self,
@@ -90,6 +95,7 @@ public final class Meetings implements ClusterCheck.Fencing {
       FenceRecorder recorder,
       DirectoryProbe probe,
       DirectoryUptime uptime,
+      OwnEdits ownEdits,
       DirectoryMirror mirror,
       ForeignCalls calls,
       Clock clock) {
@@ -101,6 +107,7 @@ public final class Meetings implements ClusterCheck.Fencing {
     this.recorder = recorder;
     this.probe = probe;
     this.uptime = uptime;
+    this.ownEdits = ownEdits;
     this.mirror = mirror;
     this.calls = calls;
     this.clock = clock;
@@ -176,8 +183,11 @@ public final class Meetings implements ClusterCheck.Fencing {
 
   @Override
   public void onReplacedBy(Occupant seed, boolean isProven) {
-    fence.raise(
-        new Standing(seed.server(), seed.advertised(), ClusterId.of(seed.cluster()), isProven));
+    if (met.values().stream()
+        .noneMatch(it -> it.standing().cluster().id() == seed.cluster() && isTrial(it))) {
+      fence.raise(
+          new Standing(seed.server(), seed.advertised(), ClusterId.of(seed.cluster()), isProven));
+    }
   }
 
   /** Answers a {@link tessera.api.BackupRequest.Probe}. */
@@ -201,7 +211,7 @@ public final class Meetings implements ClusterCheck.Fencing {
     if (addresses.isEmpty()) {
       done.accept(new Answer.Batch(List.of()));
     } else if (own == 0) {
-      callAll.accept(introduction(false));
+      callAll.accept(introduction(false, null));
     } else {
       introduceTo(own, callAll);
     }
@@ -235,7 +245,8 @@ public final class Meetings implements ClusterCheck.Fencing {
 
   /** Asks a server of this cluster for its {@link Report.Introduction}, and ranks nobody. */
   void askForStanding(Address address, Consumer<Answer> answer) {
-    calls.call(address, new Command.Meet(introduction(false)), clock.nanos() + CALL_NANOS, answer);
+    var meet = new Command.Meet(introduction(false, null));
+    calls.call(address, meet, clock.nanos() + CALL_NANOS, answer);
   }
 
   private void onForeignHello(Address advertised, long cluster) {
@@ -284,23 +295,28 @@ public final class Meetings implements ClusterCheck.Fencing {
         cluster,
         own -> {
           onMet(own.standing(), other, lifts);
-          answer.accept(introduction(own.standing().works()));
+          answer.accept(introduction(own.standing().works(), own.activity()));
         });
   }
 
-  /** Only kin and clusters of one succession are told if the directory works, which is a load. */
   private void introduceTo(long cluster, Consumer<Report.Introduction> then) {
+    checkWorkFor(
+        cluster,
+        works ->
+            ownEdits.describe(
+                fence.isUp(), activity -> then.accept(introduction(works, activity))));
+  }
+
+  /** Only kin and clusters of one succession are told if the directory works, which is a load. */
+  private void checkWorkFor(long cluster, Consumer<Boolean> then) {
     if (isOfOwnLineage(cluster) && !strangers.contains(cluster)) {
-      probe.check(health -> then.accept(introduction(worksFor(cluster, health))));
+      probe.check(health -> then.accept(worksFor(cluster, health)));
     } else if (met.values().stream()
         .anyMatch(it -> it.standing().cluster().id() == cluster && isInSuccession(it))) {
-      // Even a directory of one member is a reason for a trial restore to give way.
-      probe.check(
-          health ->
-              then.accept(
-                  introduction(worksFor(cluster, health == Health.ALONE ? Health.WORKS : health))));
+      // Even a directory of one member, or one that is fenced, is a reason for a restore to wait.
+      probe.check(health -> then.accept(health != Health.SILENT && fence.isMirrorCurrent()));
     } else {
-      then.accept(introduction(false));
+      then.accept(false);
     }
   }
 
@@ -328,12 +344,17 @@ public final class Meetings implements ClusterCheck.Fencing {
             .anyMatch(it -> it.cluster().id() == own.id());
   }
 
-  private Report.Introduction introduction(boolean works) {
+  private Report.Introduction introduction(boolean works, @Nullable Activity activity) {
     return new Report.Introduction(
         new Standing(self.server(), self.address(), adoption.cluster(), works),
         fence.rivals(),
         uptime.millis(),
-        succession());
+        succession(),
+        activity);
+  }
+
+  private static boolean isTrial(Report.Introduction other) {
+    return other.succession() != null && other.succession().yields();
   }
 
   private @Nullable Succession succession() {
@@ -360,18 +381,36 @@ public final class Meetings implements ClusterCheck.Fencing {
   }
 
   /**
-   * Fences one of two clusters, of which one was restored after the other.
+   * Decides whether a restored cluster gives way to its source.
+   *
+   * @param ourServers those of this side that fence the other
+   */
+  private void rankSource(Report.Introduction other, List<Standing> ourServers) {
+    Standing theirs = other.standing();
+    Succession own = requireNonNull(succession());
+    if (own.replaces()) {
+      return;
+    }
+    if (own.yields() || (theirs.works() && ourServers.stream().allMatch(Standing::contests))) {
+      fence.raise(theirs.working(true));
+    } else if (ownEdits.areOnSource(other)) {
+      fence.raise(theirs.contesting(true));
+    }
+  }
+
+  /**
+   * Decides whether this cluster gives way to one that was restored from its backup.
    *
    * @param hasYielded whether this side fences the other
    */
-  private void rankSuccession(Report.Introduction other, boolean hasYielded) {
+  private void rankSuccessor(Report.Introduction other, boolean hasYielded) {
     Standing theirs = other.standing();
-    if (follows(other)) {
-      if (!requireNonNull(succession()).replaces() && theirs.works() && !hasYielded) {
-        fence.raise(theirs);
-      }
-    } else if (requireNonNull(other.succession()).replaces()) {
+    if (requireNonNull(other.succession()).replaces()) {
       fence.raise(theirs.working(true));
+    } else if (isTrial(other)) {
+      strikeOff(theirs.address(), rival -> true);
+    } else if (ownEdits.areUnderOtherId(other)) {
+      fence.raise(theirs.contesting(true));
     } else if (!hasYielded && !fences(theirs)) {
       ClusterId own = adoption.cluster();
       probe.check(
@@ -391,7 +430,8 @@ public final class Meetings implements ClusterCheck.Fencing {
         || lifts != fence.record().lifts()) {
       return;
     }
-    strikeOffFormerRivalAt(theirs);
+    // The server there has been adopted or wiped, or another has taken its place.
+    strikeOff(theirs.address(), rival -> rival.cluster().id() != theirs.cluster().id());
     List<Standing> ourServers =
         other.fencedBy().stream().filter(it -> it.cluster().id() == own.cluster().id()).toList();
     boolean isForeign = theirs.cluster().id() != 0 && theirs.cluster().id() != own.cluster().id();
@@ -408,14 +448,28 @@ public final class Meetings implements ClusterCheck.Fencing {
       rank(
           own.works(),
           ourServers.stream().anyMatch(Standing::works) || hasPrevailedOver(theirs),
-          theirs);
+          theirs.contesting(ownEdits.areUnderOtherId(other) || ownEdits.areOnLostServer(other)));
     } else if (isForeign) {
       strangers.add(theirs.cluster().id());
       trim(strangers);
-      if (isSuccession) {
-        rankSuccession(other, !ourServers.isEmpty());
+      if (isSuccession && follows(other)) {
+        rankSource(other, ourServers);
+      } else if (isSuccession) {
+        rankSuccessor(other, !ourServers.isEmpty());
+      } else if (hasGivenWayUnasked(other, ourServers) && ownEdits.areUnderOtherId(other)) {
+        fence.raise(theirs.contesting(true));
       }
     }
+  }
+
+  /**
+   * Whether an unrelated cluster is fenced because {@code init} has founded one of the two on the
+   * other's seeds.
+   */
+  private boolean hasGivenWayUnasked(Report.Introduction other, List<Standing> ourServers) {
+    return !ourServers.isEmpty()
+        && !isOfOwnLineage(other.standing().cluster().id())
+        && !mirror.directory().isRestored();
   }
 
   /**
@@ -430,7 +484,7 @@ public final class Meetings implements ClusterCheck.Fencing {
     if (verdictOn(rival, works || wasFoundWorking).fences()) {
       fence.raise(rival);
     } else {
-      fence.forgetUnrecorded(entry -> entry.rival().cluster().id() == cluster);
+      fence.forgetUnrecorded(it -> it.rival().cluster().id() == cluster && !it.rival().contests());
     }
     if (verdictOn(theirs, works) == Verdict.FENCE_AND_ASK_TO_JOIN) {
       probe.check(health -> joinUnless(health == Health.WORKS, theirs));
@@ -448,25 +502,26 @@ public final class Meetings implements ClusterCheck.Fencing {
     return Verdict.of(adoption.cluster(), works, other);
   }
 
-  /** The server there has been adopted or wiped, or another has taken its place. */
-  private void strikeOffFormerRivalAt(Standing now) {
-    fence.forgetUnrecorded(entry -> isReplacedBy(entry.rival(), now));
-    if (fence.isMirrorCurrent()
-        && fence.record().rivals().stream().anyMatch(rival -> isReplacedBy(rival, now))) {
-      recorder.lift(List.of(now.address()), unused -> {});
+  private void strikeOff(Address address, Predicate<Standing> isOver) {
+    Predicate<Standing> matches = isOver.and(rival -> rival.address().equals(address));
+    fence.forgetUnrecorded(entry -> matches.test(entry.rival()));
+    if (fence.isMirrorCurrent() && fence.record().rivals().stream().anyMatch(matches)) {
+      recorder.lift(List.of(address), unused -> {});
     }
   }
 
-  private static boolean isReplacedBy(Standing rival, Standing now) {
-    return rival.address().equals(now.address()) && rival.cluster().id() != now.cluster().id();
-  }
-
-  /** Only the directory's members look after its record, so that a rival is not called by all. */
+  /**
+   * Only the directory's members look after its record, so that a rival is not called by all. Any
+   * other server calls one rival, since it may be the only one to know of this side's own edits.
+   */
   private void revisit() {
     var known = new ArrayList<>(running());
     fence.unrecorded().forEach(entry -> known.add(entry.rival()));
-    if (fence.isMirrorCurrent() && mirror.directory().roster().contains(self.server())) {
-      known.addAll(fence.record().rivals());
+    List<Standing> recorded = fence.isMirrorCurrent() ? fence.record().rivals() : List.of();
+    if (mirror.directory().roster().contains(self.server())) {
+      known.addAll(recorded);
+    } else if (known.isEmpty() && !recorded.isEmpty() && lanes.own() == 0) {
+      known.add(recorded.get(Math.floorMod(++recordedTurn, recorded.size())));
     }
     for (int left = Math.min(known.size(), REVISITS_PER_PAUSE); left > 0; left--) {
       turn = (turn + 1) % known.size();

@@ -10,6 +10,9 @@ import tessera.base.ClusterId;
  * fleet. Otherwise a descendant outranks its ancestor, which the operator has given up. Only a
  * directory that outranks the other serves: if both could serve while neither works, their boards
  * would both confirm edits, since boards need no directory.
+ *
+ * <p>No rank takes confirmed edits out of service. If the outranked side has {@link OwnEdits},
+ * neither serves until the operator has chosen.
  */
 enum Verdict {
   SERVE,
@@ -18,7 +21,8 @@ enum Verdict {
   FENCE_AND_ASK_TO_JOIN;
 
   static Verdict of(ClusterId own, boolean works, Standing other) {
-    if (works != other.works() ? works : own.descendsFrom(other.cluster())) {
+    boolean outranks = works != other.works() ? works : own.descendsFrom(other.cluster());
+    if (outranks && !other.contests()) {
       return SERVE;
     }
     return other.works() && !works && other.cluster().descendsFrom(own)

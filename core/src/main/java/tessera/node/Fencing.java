@@ -20,6 +20,7 @@ import tessera.fence.FenceRecorder;
 import tessera.fence.FenceSpreader;
 import tessera.fence.FencedPeers;
 import tessera.fence.Meetings;
+import tessera.fence.OwnEdits;
 import tessera.group.GroupNode;
 import tessera.group.ServerIdentity;
 import tessera.link.DatagramLinks;
@@ -31,6 +32,7 @@ final class Fencing {
   final DeletedGroups deletedGroups;
   final Adoption adoption;
   final Report.Site site;
+  final OwnEdits ownEdits;
   final Fence fence;
   final FenceRecorder fenceRecorder;
   final Adoptee adoptee;
@@ -59,7 +61,16 @@ final class Fencing {
         new Adoption(
             identity, links, mirror, directory, stack.groups(), boards, deletedGroups, log, clock);
     this.site = new Report.Site(name, config.advertised(), config.zone());
-    this.fence = new Fence(name, siblings.map(lane -> lane.fence), identity, mirror, log, metrics);
+    this.ownEdits =
+        new OwnEdits(
+            siblings.map(lane -> lane.ownEdits),
+            adoption,
+            mirror,
+            () -> !stack.liveness().unusable().isEmpty(),
+            log,
+            clock);
+    this.fence =
+        new Fence(name, siblings.map(lane -> lane.fence), identity, mirror, ownEdits, log, metrics);
     boards.useFence(fence::isUp);
     var probe = new DirectoryProbe(mirror, directory, clock);
     var uptime = new DirectoryUptime(site, boards, mirror, foreignCalls, clock);
@@ -83,6 +94,7 @@ final class Fencing {
             fenceRecorder,
             probe,
             uptime,
+            ownEdits,
             mirror,
             foreignCalls,
             clock);

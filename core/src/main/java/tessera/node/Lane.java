@@ -214,6 +214,7 @@ public final class Lane {
     BoardTable boards = boardStack.boards;
     var recovery =
         new DirectoryRecovery(
+            stack.self().server(),
             directoryStack.mirror,
             directoryStack.directory,
             boards,
@@ -411,10 +412,17 @@ public final class Lane {
     @Override
     public @Nullable Answer refusalOf(GroupId group, Request request) {
       if (!group.equals(DirectoryApp.GROUP)) {
-        return fencing.fence.refusalOf(request);
+        return fencing.fence.admit(request);
       }
       Answer refusal = directoryStack.directory.refusalOf(request);
       return refusal != null ? refusal : directoryStack.numberSkipper.skipBefore(request);
+    }
+
+    @Override
+    public void onConfirmed(GroupId group) {
+      if (!group.equals(DirectoryApp.GROUP)) {
+        fencing.ownEdits.onConfirmed();
+      }
     }
 
     @Override

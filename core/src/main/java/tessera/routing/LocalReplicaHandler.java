@@ -124,7 +124,9 @@ final class LocalReplicaHandler {
 
   private void dispatch(Board board, Request request, Consumer<Answer> answer) {
     if (request instanceof Request.Edit edit) {
-      board.edit(edit, given -> answer.accept(unlessFenced(board, edit, given)));
+      board.edit(edit, given -> answer.accept(noted(board, unlessFenced(board, edit, given))));
+    } else if (request instanceof MultiBoardStep.Ask ask) {
+      board.step(ask, given -> answer.accept(noted(board, given)));
     } else if (request instanceof MultiBoardStep step) {
       board.step(step, answer);
     } else if (request instanceof Request.Read read) {
@@ -147,6 +149,13 @@ final class LocalReplicaHandler {
       answer.accept(
           new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a request to a board"));
     }
+  }
+
+  private Answer noted(Board board, Answer given) {
+    if (given instanceof Answer.Confirmed || given instanceof Answer.Voted) {
+      serverHandler.onConfirmed(board.group().id());
+    }
+    return given;
   }
 
   /** A request that was under way when the fence rose may have passed with fenced votes. */

@@ -188,6 +188,21 @@ class RecoveryRulesTest {
     assertThat(directory.awaitedServers()).isEmpty();
   }
 
+  @Test
+  void noListOrEndThatWasMadeWithoutAStrangerDropsIt() {
+    apply(new DirectoryChange.RecordFormat(Formats.KEPT_STRANGERS));
+    directory.enterEraOf(new Roster(1L << 20, SERVERS, false), 0);
+    List<ServerId> strangers = List.of(Directory.UNLISTED, new ServerId("s9"));
+    assertThat(apply(new DirectoryChange.EndRecovery(1))).isEqualTo("STALE");
+
+    apply(new DirectoryChange.RecordId(directory.clusterId().descendant(1, 9), strangers));
+
+    assertThat(apply(new DirectoryChange.AwaitServers(1, SERVERS))).isEqualTo("STALE");
+    assertThat(apply(new DirectoryChange.EndRecovery(1))).isEqualTo("STALE");
+    directory.enterEraOf(new Roster(2L << 20, SERVERS, false), 0);
+    assertThat(directory.awaitedServers()).isEqualTo(strangers);
+  }
+
   private void loseEdits(int era) {
     assertThat(directory.enterEraOf(new Roster((long) era << 20, SERVERS, false), 0)).isTrue();
     assertThat(apply(new DirectoryChange.EndRecovery(era))).isEmpty();

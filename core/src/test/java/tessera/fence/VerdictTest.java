@@ -49,6 +49,20 @@ class VerdictTest {
   }
 
   @Test
+  void noSideServesBesideOneThatHasEditsOfItsOwn() {
+    for (ClusterId one : FAMILY.values()) {
+      for (ClusterId other : FAMILY.values()) {
+        for (int working = 0; working < 4; working++) {
+          var standing =
+              new Standing(new ServerId("s"), new Address("h", 1), other, working > 1, true);
+
+          assertThat(Verdict.of(one, working % 2 == 1, standing)).isNotEqualTo(Verdict.SERVE);
+        }
+      }
+    }
+  }
+
+  @Test
   void noTwoDirectoriesBothServe() {
     for (String one : FAMILY.keySet()) {
       for (String other : FAMILY.keySet()) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Command.Survey.RollCall;
 import tessera.api.Event;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -57,6 +58,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   private static final long ROLL_CALL_MILLIS = 2_000;
   private static final long ROLL_CALL_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
+  private final ServerId self;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
   private final BoardTable boards;
@@ -89,6 +91,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   private boolean isCalling;
 
   public DirectoryRecovery(
+      ServerId self,
       DirectoryMirror mirror,
       DirectoryClient directory,
       BoardTable boards,
@@ -96,6 +99,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
       NamedStrangers named,
       Adoption adoption,
       Clock clock) {
+    this.self = self;
     this.adoption = adoption;
     this.named = named;
     this.mirror = mirror;
@@ -188,9 +192,11 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     }
     noteChanged();
     Directory copy = mirror.directory();
+    strangers.addAll(named.awaitedIn(copy.eraNumber())); // The era may have begun before a restart.
     DirectoryChange.Adopt offer = lost.nextOffer(copy);
     if (mayRecordId()) {
-      call(new DirectoryChange.RecordId(adoption.cluster()), () -> {});
+      List<ServerId> told = copy.format() >= Formats.KEPT_STRANGERS ? List.copyOf(strangers) : null;
+      call(new DirectoryChange.RecordId(adoption.cluster(), told), () -> {});
     } else if (!isEmpty(offer)) {
       call(new DirectoryChange.Within(copy.cluster(), offer), () -> lost.remove(offer));
     } else if (!strangers.isEmpty()) {
@@ -208,8 +214,10 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     }
   }
 
+  /** Only the survivors are sure to have the strangers' names. */
   private boolean mayRecordId() {
     return mirror.directory().awaitsId()
+        && mirror.directory().roster().contains(self)
         && boards.get(DirectoryApp.GROUP) != null
         && adoption.cluster().generation() == mirror.directory().eraNumber();
   }
@@ -229,6 +237,9 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     if (rollCall.successor() == null) {
       isDone.accept(hasOfferedAll(rollCall));
     } else {
+      if (rollCall.strangers() != null && rollCall.directory().contains(self)) {
+        expect(rollCall.strangers(), () -> {});
+      }
       adoption.promise(rollCall.successor(), () -> isDone.accept(true));
     }
   }
@@ -286,8 +297,10 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
         copy.positions().stream()
             .filter(position -> position.duty() != FleetPosition.Duty.REMOVED)
             .map(FleetPosition::id);
-    return Stream.concat(onRecord, awaitedStrangersIn(copy).stream())
-        .filter(server -> !recovered.contains(server) && !copy.roster().lost().contains(server))
+    List<ServerId> excused = copy.roster().lost();
+    return Stream.concat(
+            onRecord.filter(server -> !recovered.contains(server) && !excused.contains(server)),
+            awaitedStrangersIn(copy).stream())
         .toList();
   }
 

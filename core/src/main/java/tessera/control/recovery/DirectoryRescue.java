@@ -253,7 +253,7 @@ public final class DirectoryRescue {
         ClusterId next,
         List<ServerId> survivors,
         Consumer<List<ServerId>> then) {
-      var rollCall = new RollCall(next.generation(), survivors, next);
+      var rollCall = new RollCall(next.generation(), survivors, next, strangers());
       Consumer<List<ServerId>> check =
           promised -> {
             if (promised.containsAll(survivors) && leftMillis() > 0) {

@@ -7,7 +7,6 @@ import java.util.function.BooleanSupplier;
 import tessera.board.Board;
 import tessera.board.BoardTable;
 import tessera.directory.BoardEntry;
-import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.DirectoryClient;
 import tessera.group.api.Group;
@@ -18,16 +17,13 @@ import tessera.runtime.Clock;
  * disks, but not that they were not declared lost while they were down. The directory issues every
  * era of a board, so its answer after this start settles that.
  *
- * <p>Nobody can answer for the directory itself. Its members go on if no other directory has fenced
- * them in ten seconds, and so rely on the assumption that servers which are declared lost stay off.
- * {@code testing/spec/restart-together.pml} checks the rule for boards.
+ * <p>Nobody can answer for the directory itself, so its members wait for a proven peer or a {@code
+ * vouch}. No length of silence shows that the others have not gone on without them. {@code
+ * testing/spec/restart-together.pml} checks the rule for boards.
  */
 public final class EraConfirmer {
   /** By then nearly all replicas have met a proven peer, and the directory need not be asked. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
-
-  /** A recovered directory that is in reach fences a returning server in about two seconds. */
-  private static final long FENCING_NANOS = SECONDS.toNanos(10);
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -55,14 +51,6 @@ public final class EraConfirmer {
 
   public void start() {
     timer.setAfter(PATIENCE_NANOS);
-    clock.timer(this::resumeDirectory).setAfter(FENCING_NANOS);
-  }
-
-  private void resumeDirectory() {
-    Board replica = boards.get(DirectoryApp.GROUP);
-    if (replica != null && !isFenced.getAsBoolean()) {
-      replica.group().useProof();
-    }
   }
 
   private List<Group> waiting() {

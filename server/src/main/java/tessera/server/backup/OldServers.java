@@ -47,11 +47,12 @@ public final class OldServers {
    * Tells the new cluster where they are. If it replaces them, waits for those that answer, and
    * returns true.
    */
-  public boolean succeed(HttpCluster cluster, boolean replaces, Duration patience)
+  public boolean succeed(HttpCluster cluster, boolean replaces, boolean isTrial, Duration patience)
       throws InterruptedException {
-    Answer answer = ask(cluster, new BackupRequest.Succeed(source, replaces, addresses));
-    if (isTooOld(answer) && replaces) {
-      throw new BackupException("--replace needs servers of this release, in its format");
+    Answer answer = ask(cluster, new BackupRequest.Succeed(source, replaces, addresses, isTrial));
+    if (isTooOld(answer) && (replaces || isTrial)) {
+      String flag = replaces ? "--replace" : "--trial";
+      throw new BackupException(flag + " needs servers of this release, in its format");
     } else if (isTooOld(answer)
         || !BackupException.expect(Answer.Created.class, answer, "the directory").fresh()
         || !replaces) {

@@ -61,6 +61,14 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Fences the old cluster's servers, now and whenever they return.")
   boolean replaces;
 
+  // This makes the new cluster give way to the old one, whatever edits it has confirmed. It is off
+  // because those edits then leave service. Turn it on for every drill that has the real cluster's
+  // secret. See journal/decisions/edits-on-both-sides.md.
+  @Option(
+      names = "--trial",
+      description = "Never stops the old cluster: this one is fenced whenever they meet.")
+  boolean isTrial;
+
   // This keeps each seq as it was, instead of a jump to 16 digits. It is off because the numbers
   // beyond the backup are then given again, and an old watcher would apply new edits to the wrong
   // state. Turn it on only for a copy that no old client reaches, or if an earlier restore ran on a
@@ -87,6 +95,9 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    if (replaces && isTrial) {
+      throw new StartupException("give either --replace or --trial");
+    }
     try (BackupFile backup = BackupFile.open(file)) {
       BackupArchive archive = select(backup.archive(AppLoader.with(appJars)));
       Restore.Rehearsal rehearsal = Restore.rehearse(archive);
@@ -107,7 +118,7 @@ final class RestoreCommand implements Callable<Integer> {
               Duration.ZERO);
       boolean hasFenced;
       try (HttpCluster entrance = options.connectToEntrance(remote)) {
-        hasFenced = old.succeed(entrance, replaces, options.patience());
+        hasFenced = old.succeed(entrance, replaces, isTrial, options.patience());
       }
       try {
         awaitServers();
@@ -208,9 +219,11 @@ final class RestoreCommand implements Callable<Integer> {
     if (!leftOut.isEmpty()) {
       lines.add("Left out, with their names retired: " + String.join(", ", leftOut) + ".");
     }
-    if (!replaces) {
+    if (isTrial) {
+      lines.add("This is a trial, so it is fenced if it meets a server of the old cluster.");
+    } else if (!replaces) {
       lines.add(
-          "Should the old cluster return, this one is fenced. Repeat this with --replace to fence the old one instead.");
+          "Should the old cluster return after this one has taken an edit, neither serves. Repeat this with --replace or --trial to say which is to.");
     }
     if (keepsSeqs) {
       lines.add("Restart the old cluster's clients: the seqs that they know may be given again.");

@@ -192,6 +192,9 @@ final class AdoptionTest extends TwoSidesScenario {
     fleet.runFor(AGES);
 
     assertThat(List.of(A, B, D, E, F)).allMatch(server -> idOf(server).equals(founded));
+    // C cannot tell what G has confirmed.
+    order(new Command.AdoptServers(List.of(C), false, true), D);
+    fleet.runFor(NOTICED);
     assertThat(add("after", D)).isInstanceOf(Answer.Confirmed.class);
   }
 

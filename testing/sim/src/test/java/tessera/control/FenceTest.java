@@ -35,8 +35,8 @@ import tessera.sim.fleet.FleetLayout;
 /** Tests which side serves when two directories meet, and how long the other stays fenced. */
 class FenceTest extends TwoDirectoriesScenario {
   @Test
-  void oneStrayServerCostsAWorkingFleetNoEditAndBothSidesReportIt() {
-    strayC(5);
+  void oneStrayServerWithoutEditsCostsAWorkingFleetNoEditAndBothSidesReportIt() {
+    uneditedStrayC(5);
 
     fleet.network().heal();
     for (int edit = 0; edit < 100; edit++) {
@@ -79,10 +79,10 @@ class FenceTest extends TwoDirectoriesScenario {
 
   @Test
   void aFencedServerShowsWhatItHasAndChangesNoBoard() {
-    strayC(4);
+    uneditedStrayC(4);
     heal();
 
-    assertThat(stateAtLeast(C)).contains("alone");
+    assertThat(stateAtLeast(C)).contains("before").doesNotContain("working");
     assertThat(ask(new Command.ListBoards(), C)).asString().contains("north");
     for (Request request :
         List.of(
@@ -101,13 +101,14 @@ class FenceTest extends TwoDirectoriesScenario {
   @Test
   void fencedServersThatHaveRestartedShowTheirLogsAsKeptCopies() {
     strayC(3);
+    fleet.runFor(NOTICED);
     fleet.crash(A, B);
     fleet.network().heal();
 
     fleet.restart(A, B);
     fleet.runFor(AGES);
 
-    assertOnlyTheseServe(List.of(C), "alone");
+    assertNeitherServes();
     assertThat(keptStatesOf("north", A)).hasSize(2).allMatch(state -> state.contains("working"));
   }
 
@@ -212,7 +213,7 @@ class FenceTest extends TwoDirectoriesScenario {
 
   @Test
   void anOutageOfTheServingDirectoryHandsNothingToTheStray() {
-    strayC(6);
+    uneditedStrayC(6);
     heal();
     List<ServerId> members = status(A).directory();
 
@@ -224,7 +225,7 @@ class FenceTest extends TwoDirectoriesScenario {
 
   @Test
   void aFencedStrayThatGainsASecondMemberTakesNoClientFromTheFleet() {
-    strayC(5);
+    uneditedStrayC(5);
     heal();
 
     adopt(List.of(E), C);
@@ -235,7 +236,7 @@ class FenceTest extends TwoDirectoriesScenario {
 
   @Test
   void aServerThatIsCutOffFromItsDirectoryAsItMeetsAStrayFencesNobodyElse() {
-    strayC(6);
+    uneditedStrayC(6);
     ServerId outsider =
         allBut(C).stream()
             .filter(id -> !status(A).directory().contains(id))
@@ -310,7 +311,9 @@ class FenceTest extends TwoDirectoriesScenario {
     assertOnlyTheseServe(List.of(A, B), "west");
     fleet.restart(C, D);
     fleet.runFor(AGES);
-    assertOnlyTheseServe(List.of(A, B), "west");
+    assertNeitherServes();
+    adopt(List.of(C, D), A);
+    assertThat(stateVia(A)).contains("west").doesNotContain("east");
   }
 
   /** E has met the other side while it could not reach its directory, and has told nobody. */
@@ -473,6 +476,11 @@ class FenceTest extends TwoDirectoriesScenario {
   }
 
   private void strayC(int servers) {
+    uneditedStrayC(servers);
+    confirm("alone", C);
+  }
+
+  private void uneditedStrayC(int servers) {
     beginUnchecked(FleetLayout.of(servers));
     fleet.createBoard("north", A, B, C);
     confirm("before", A);
@@ -480,7 +488,6 @@ class FenceTest extends TwoDirectoriesScenario {
     fleet.network().partition(List.of(C));
     fleet.runFor(NOTICED);
     goOnWithout(allBut(C), C);
-    confirm("alone", C);
     confirm("working", A);
   }
 

@@ -4,42 +4,171 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
 import static tessera.sim.fleet.SimulatedFleet.C;
+import static tessera.sim.fleet.SimulatedFleet.D;
+import static tessera.sim.fleet.SimulatedFleet.E;
+import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
+import static tessera.sim.fleet.SimulatedFleet.H;
 
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
-import tessera.api.Request;
+import tessera.api.CatalogRequest;
+import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
 
-/** Shows how far the harm goes if the servers that were declared lost are only cut off. */
+/**
+ * A and B are declared lost, but are only cut off. With three servers C goes on alone, and with
+ * five its directory works.
+ */
 final class HealedPartitionTest extends TwoDirectoriesScenario {
-  @Test
-  void onlyOneSideConfirmsSecondsAfterTheHealAndTheOtherKeepsItsEdits() {
-    beginUnchecked(FleetLayout.of(5));
-    fleet.createBoard("north", A, B, C);
-    fleet.runFor(NOTICED);
-    fleet.network().partition(List.of(A, B));
-    fleet.runFor(NOTICED);
-    goOnWithout(List.of(A, B), C);
+  private static final Duration MEETING = Duration.ofSeconds(10);
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+  void neitherServesIfBothHaveConfirmedEditsUntilOneIsChosen(int servers, boolean isNewChosen) {
+    part(servers);
     confirm("old side", A);
     confirm("new side", C);
 
-    fleet.network().heal();
-    fleet.runFor(Duration.ofSeconds(10));
+    heal();
 
-    assertThat(List.of(add("late", A), add("later", C)))
-        .filteredOn(Answer.Confirmed.class::isInstance)
-        .hasSize(1);
-    assertThat(keptOn(A)).contains("old side");
-    assertThat(keptOn(C)).contains("new side");
+    assertNeitherServes();
+    assertThat(stateAtLeast(A)).contains("old side");
+    assertThat(stateAtLeast(C)).contains("new side");
+    if (isNewChosen) {
+      adopt(List.of(A, B), C);
+    } else {
+      adopt(allBut(A, B), A);
+    }
+    assertReunitedWith("before", isNewChosen ? "new side" : "old side");
   }
 
-  private String keptOn(ServerId server) {
-    var read = (Answer.Found) ask(new Request.Read("north", OptionalLong.of(0)), server);
-    return new String(read.snapshot().stateJson(), StandardCharsets.UTF_8);
+  @ParameterizedTest
+  @CsvSource({"3, A B", "3, C", "3, A B C", "5, A B", "5, C D E", "5, A B C D E"})
+  void restartsBeforeTheHealHideNeitherSidesEdits(int servers, String restarted) {
+    part(servers);
+    fleet.server(A).setClock(-Duration.ofMinutes(1).toMillis());
+    fleet.server(B).setClock(-Duration.ofMinutes(1).toMillis());
+    fleet.runFor(NOTICED);
+    confirm("old side", A);
+    confirm("new side", C);
+    fleet.runFor(Duration.ofMillis(200));
+    fleet.serverIds().stream().filter(id -> restarted.contains(id.name())).forEach(fleet::restart);
+    fleet.runFor(NOTICED);
+
+    heal();
+
+    assertNeitherServes();
+  }
+
+  @Test
+  void aSoleSurvivorsEditIsNotOutrankedThoughItCrashesAsItConfirmsIt() {
+    part(3);
+    confirm("new side", C);
+    fleet.restart(C);
+
+    heal();
+
+    assertNeitherServes();
+  }
+
+  @Test
+  void aSoleSurvivorsDeletionCountsLikeAnEdit() {
+    part(3);
+    assertThat(ask(new CatalogRequest.SetDeleted("north", true, false), C))
+        .isNotInstanceOfAny(Answer.Refused.class, Answer.Unknown.class, Answer.Invalid.class);
+
+    heal();
+
+    assertThat(fleet.serverIds()).allMatch(this::isFenced);
+  }
+
+  @Test
+  void aSoleSurvivorWithoutEditsGivesWay() {
+    part(3);
+    confirm("old side", A);
+
+    heal();
+
+    assertOnlyTheseServe(List.of(A, B), "old side");
+  }
+
+  @Test
+  void lostServersWithoutEditsSinceGiveWay() {
+    part(5);
+    confirm("new side", C);
+
+    heal();
+
+    assertOnlyTheseServe(List.of(C, D, E), "new side");
+  }
+
+  /** The operator has given that edit up, and the survivor's restart does not bring it back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serversThatWereTrulyLostWithAnEditStopNobody(boolean survivorsRestart) {
+    cutOff(5);
+    confirm("given up", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B);
+    goOnWithout(List.of(A, B), C);
+    confirm("new side", C);
+    fleet.runFor(AGES);
+    if (survivorsRestart) {
+      fleet.restart(C, D, E);
+    }
+
+    fleet.restart(A, B);
+    heal();
+
+    assertOnlyTheseServe(List.of(C, D, E), "new side");
+  }
+
+  @Test
+  void serversThatMissedTheRecoveryAndWentOnWithTheirOwnBoardStopNobody() {
+    beginUnchecked(FleetLayout.of(8));
+    fleet.createBoard("north", F, G, H);
+    fleet.createBoard("south", C, D, E);
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B);
+    fleet.network().partition(List.of(F, G, H));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B, F, G, H), DirectoryApp.NAME, true), C);
+    fleet.runFor(AGES);
+    confirm("cut off", F);
+
+    fleet.network().heal();
+
+    for (int polls = 0; polls < 200; polls++) {
+      fleet.runFor(Duration.ofMillis(100));
+      assertThat(List.<ServerId>of(C, D, E)).noneMatch(this::isFenced);
+    }
+    assertThat(stateVia(C)).contains("cut off");
+  }
+
+  private void part(int servers) {
+    cutOff(servers);
+    goOnWithout(List.of(A, B), C);
+  }
+
+  private void cutOff(int servers) {
+    beginUnchecked(FleetLayout.of(servers));
+    fleet.createBoard("north", A, B, C);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(A, B));
+    fleet.runFor(NOTICED);
+  }
+
+  private void heal() {
+    fleet.network().heal();
+    fleet.runFor(MEETING);
   }
 }

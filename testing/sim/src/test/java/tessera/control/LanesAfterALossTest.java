@@ -109,7 +109,7 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneLaneFromBeforeAnAdoptionFencesItsWholeServerAndNoOther(boolean isFirstLane) {
+  void oneLaneFromBeforeAnAdoptionFencesItsWholeServer(boolean isFirstLane) {
     strayC();
     int lane = isFirstLane ? 0 : laneOfNorth;
     var unadopted = fleet.server(C).folder().disk(lane).image();
@@ -119,7 +119,6 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     fleet.restart(C);
     fleet.runFor(AGES);
 
-    allBut(C).forEach(via -> assertThat(stateVia(via)).contains("working"));
     assertThat(add("refused", C)).asString().contains("C is fenced");
     assertThat(lanesOf(C)).allMatch(it -> it.metrics().value("fenced") == 1);
     assertThat(status(A).unadopted()).map(Report.Foreigner::name).containsExactly(C);
@@ -137,7 +136,7 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     fleet.restart(C);
     fleet.runFor(AGES);
 
-    assertOnlyTheseServe(allBut(C), "working");
+    assertNeitherServes();
     adopt(List.of(C), A);
     assertReunitedWith("before", "working");
   }

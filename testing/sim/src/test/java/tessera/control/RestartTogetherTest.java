@@ -23,14 +23,16 @@ import tessera.sim.world.SimulatedFolder;
 /** Two members are killed and started again, on the same boot, while the third is away. */
 final class RestartTogetherTest extends TwoSidesScenario {
   @Test
-  void aClusterOfThreeGoesOnWithItsDirectory() {
+  void aClusterOfThreeWaitsForAVouchBecauseItsDirectoryMayHaveBeenRecovered() {
     beginOn(3, A, B, C);
     fleet.crash(C);
     await(() -> add("beside", A) instanceof Answer.Confirmed);
 
     fleet.restart(A, B);
-    fleet.runFor(Duration.ofSeconds(14));
 
+    assertNoEditVia(A, B);
+    order(new Command.Vouch(A, DirectoryApp.NAME, true), A);
+    fleet.runFor(NOTICED.multipliedBy(2));
     assertThat(add("after", B)).isInstanceOf(Answer.Confirmed.class);
     fleet.restart(C);
     fleet.runFor(NOTICED);
@@ -82,6 +84,23 @@ final class RestartTogetherTest extends TwoSidesScenario {
     fleet.runFor(AGES);
     await(() -> add("after", C) instanceof Answer.Confirmed);
     assertNorthGoesOnWith("before", "after");
+  }
+
+  @Test
+  void aDirectoryThatWasDeclaredLostDoesNotGoOnBesideASuccessorThatIsPaused() {
+    beginOn(3, A, B, C);
+    fleet.crash(A, B);
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(A, B), Command.ALL_BOARDS, true), C);
+    await(() -> add("after", C) instanceof Answer.Confirmed);
+
+    fleet.pause(C);
+    fleet.restart(A, B);
+    assertNoEditVia(A, B);
+    fleet.resume(C);
+
+    assertNoEditVia(A, B);
+    assertThat(stateVia(C)).contains("after");
   }
 
   private void beginOn(int servers, ServerId... roster) {

@@ -45,7 +45,7 @@ class RivalSidesTest extends TwoDirectoriesScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertOnlyTheseServe(List.of(C, D, E), "before", "chosen");
+    assertNeitherServes();
     adopt(List.of(A, B, F), C);
     assertReunitedWith("before", "chosen");
   }
@@ -106,7 +106,7 @@ class RivalSidesTest extends TwoDirectoriesScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertOnlyTheseServe(List.of(C, E), "before", "earlier");
+    assertNeitherServes();
     adopt(allBut(D), D);
     assertReunitedWith("before", "working", "chosen");
   }
@@ -291,7 +291,8 @@ class RivalSidesTest extends TwoDirectoriesScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertOnlyTheseServe(List.of(D, E), "first");
+    assertNeitherServes();
+    assertThat(stateAtLeast(D)).contains("first");
     assertThat(stateAtLeast(F)).contains("second");
   }
 

@@ -118,12 +118,9 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     fleet.restart(C);
     fleet.runFor(AGES);
 
-    for (ServerId via : allBut(C)) {
-      assertThat(stateVia(via)).contains("before", "after").doesNotContain("alone");
-    }
-    confirm("later", B);
-    assertFenced(List.of(C));
+    assertNeitherServes();
     adopt(List.of(C), A);
+    confirm("later", B);
     assertReunitedWith("before", "after", "later");
     assertThat(fleet.server(C).metric("set_aside_copies")).isEqualTo(2);
     // A removed server is listed only until its kept copy has moved.
@@ -162,7 +159,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
     vouchFor(survivor);
 
-    assertOnlyTheseServe(allBut(survivor), "before");
+    assertNeitherServes();
     adopt(allBut(survivor), survivor);
     assertReunitedWith("before", "alone");
   }
@@ -199,7 +196,7 @@ class SoleSurvivorTest extends TwoDirectoriesScenario {
     fleet.network().heal();
     fleet.runFor(AGES);
 
-    assertOnlyTheseServe(List.of(G, H), "before");
+    assertNeitherServes();
     adopt(List.of(G, H), A);
     assertReunitedWith("before", "after");
   }

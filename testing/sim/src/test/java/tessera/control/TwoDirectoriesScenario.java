@@ -76,6 +76,11 @@ abstract class TwoDirectoriesScenario extends TwoSidesScenario {
             .toList());
   }
 
+  /** Asserts that every server that runs is fenced. */
+  void assertNeitherServes() {
+    assertOnlyTheseServe(List.of());
+  }
+
   /** Asserts that all servers follow one directory again, and which edits its board has. */
   void assertReunitedWith(String... berths) {
     assertNorthGoesOnWith(berths);

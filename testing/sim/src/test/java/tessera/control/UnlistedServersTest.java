@@ -8,12 +8,15 @@ import static tessera.sim.fleet.SimulatedFleet.C;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
+import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.Command;
@@ -78,6 +81,34 @@ final class UnlistedServersTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
 
     assertThat(read("south")).isInstanceOf(Answer.Invalid.class);
+  }
+
+  /** The survivor has no record of G either, and so does not wait for it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWaitOutlastsTheServerThatTookTheCommand(boolean survivorRestarts) {
+    fleet.crash(C);
+    Stream.generate(fleet::addServer).limit(4).toList().forEach(server -> await(server::isReady));
+    fleet.crash(G);
+    fleet.createBoard("north", D, E, F);
+    fleet.crash(D, E, F);
+    fleet.wipeDirectoryExcept(C);
+    fleet.restart(C, G);
+    fleet.runFor(NOTICED);
+
+    fleet.order(new Command.AcceptLoss(List.of(A, B, D, E, F), DirectoryApp.NAME, true), G, 1);
+    fleet.runUntil(() -> fleet.server(C).identity().clusterId().generation() > 0);
+    fleet.crash(G);
+    if (survivorRestarts) {
+      fleet.runUntil(() -> fleet.server(C).directory().eraNumber() > 0);
+      fleet.restart(C);
+      fleet.runFor(NOTICED);
+      vouchFor(C);
+    }
+    fleet.runFor(AGES);
+
+    assertThat(status(C).awaited()).contains(Directory.UNLISTED);
+    assertThat(read("north")).isInstanceOf(Answer.Refused.class);
   }
 
   private void forgetNorthAndItsServers() {

@@ -24,10 +24,10 @@ final class ReclaimedSeedsTest {
 
   private final Machines machines = new Machines();
 
-  /** A server that was frozen still believes for a moment that its board works. */
+  /** The same would be seen if its cluster had never been retired. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneForgottenServerIsFencedAndNotANewClusterThatHasBoards(boolean wasFrozen) {
+  void oneForgottenServerStopsANewClusterOnlyUntilItIsWiped(boolean wasFrozen) {
     foundFirst();
     machines.cutOff(4);
     machines.get(4).setFrozen(wasFrozen);
@@ -41,16 +41,18 @@ final class ReclaimedSeedsTest {
     machines.get(4).setFrozen(false);
     machines.runSeconds(60);
 
-    assertServing(1, 2, 3);
-    assertFenced(4);
+    assertFenced(1, 2, 3, 4);
+    machines.startEmpty(SEEDS, 4);
+    machines.runSeconds(10);
+    assertServing(1, 2, 3, 4);
   }
 
   @Test
-  void theWholeSecondClusterIsFencedAndNoServerOfTheFirstThoughOneHasNoBoard() {
+  void aSecondClusterWithoutBoardsIsFencedAndNoServerOfTheFirstThoughOneHasNoBoard() {
     foundFirst();
     machines.startEmpty(SEEDS, 10);
     machines.awaitReady(10);
-    foundSecond();
+    foundEmptySecond();
 
     machines.heal();
     machines.runSeconds(60);
@@ -62,7 +64,7 @@ final class ReclaimedSeedsTest {
   @Test
   void theSecondClusterDoesNotReclaimSeedsThatHaveGoneBackToTheFirst() {
     foundFirst();
-    foundSecond();
+    foundEmptySecond();
 
     machines.cutOff(7, 8, 9);
     machines.startEmpty(SEEDS, 1, 2, 3);
@@ -84,7 +86,7 @@ final class ReclaimedSeedsTest {
   void theSecondClusterDoesNotReclaimSeedsThatHaveTheirFirstFoldersBack() {
     foundFirst();
     List<Machines.Machine> originals = SEEDS.stream().map(machines::get).toList();
-    foundSecond();
+    foundEmptySecond();
 
     originals.forEach(machines::restart);
     machines.heal();
@@ -131,30 +133,28 @@ final class ReclaimedSeedsTest {
   /** Seeds that have restarted no longer know that they founded the second cluster. */
   @ParameterizedTest
   @CsvSource({"true, 0, false", "true, -1, true", "false, -1, false", "false, 0, true"})
-  void theFirstClusterGoesOnAndKeepsTheBoardsOfTheSecond(
+  void neitherServesUntilTheFirstClusterHasAdoptedTheSecond(
       boolean keepsDirectory, int clockShiftDays, boolean seedsRestart) {
     confirmOnBothSides(keepsDirectory, clockShiftDays, seedsRestart);
 
     machines.heal();
     machines.runSeconds(60);
 
-    assertFenced(1, 2, 3);
-    assertServing(4, 5, 6);
+    assertFenced(1, 2, 3, 4, 5, 6);
     recoverDirectoryUnless(keepsDirectory);
     adopt(4, 1, 2, 3);
     assertNorthHas("first", "second");
   }
 
-  /** Nothing but the clocks tells these two apart, and an operator can overrule them. */
+  /** Nothing but the clocks tells these two apart. */
   @Test
-  void aFirstClusterThatWrongClocksHaveFencedStillAdoptsTheSecond() {
+  void wrongClocksLetNeitherServe() {
     confirmOnBothSides(false, -1, true);
 
     machines.heal();
     machines.runSeconds(60);
 
-    assertFenced(4, 5, 6);
-    assertServing(1, 2, 3);
+    assertFenced(1, 2, 3, 4, 5, 6);
     recoverDirectoryUnless(false);
     adopt(4, 1, 2, 3);
     assertNorthHas("first", "second");
@@ -180,8 +180,7 @@ final class ReclaimedSeedsTest {
     machines.restart(1, 2, 3, 4);
     machines.runSeconds(60);
 
-    assertFenced(1, 2, 3);
-    assertServing(4, 5, 6);
+    assertFenced(1, 2, 3, 4, 5, 6);
   }
 
   /** They have no directory to join, and so might be strays. */
@@ -203,7 +202,7 @@ final class ReclaimedSeedsTest {
   void adoptedFoundersAreNotReclaimedByTheRestOfTheSecondCluster() {
     foundFirst();
     drainSeeds();
-    foundSecond();
+    foundEmptySecond();
     machines.cutOff(7, 8, 9);
     machines.runSeconds(20);
     adopt(4, 1, 2, 3);
@@ -252,12 +251,11 @@ final class ReclaimedSeedsTest {
     machines.runSeconds(1);
   }
 
-  private void foundSecond() {
+  private void foundEmptySecond() {
     machines.cutOff(1, 2, 3, 7, 8, 9);
     machines.startEmpty(SEEDS, 1, 2, 3, 7, 8, 9);
     assertThat(machines.get(1).init()).isEqualTo(CREATED);
     machines.awaitReady(7, 8, 9);
-    assertThat(machines.get(7).create("north", 7, 8, 9)).isEqualTo(CREATED);
     machines.runSeconds(1);
   }
 

@@ -87,7 +87,8 @@ final class SuccessionTest {
   @ValueSource(booleans = {false, true})
   void aTrialGivesWayUntilItIsToldToReplace(boolean hasTheOldNames) {
     machines.cutOff(11, 12, 13);
-    restoreOn(NEW, false, hasTheOldNames);
+    restore(NEW, trial(), hasTheOldNames);
+    assertThat(machines.get(11).book("north", "trial")).isInstanceOf(Answer.Confirmed.class);
     machines.heal();
     machines.runSeconds(10);
     assertFenced(NEW);
@@ -104,7 +105,7 @@ final class SuccessionTest {
   @Test
   void theLiveClusterKeepsTheEditsOfATrialThatItAdopts() {
     machines.cutOff(11, 12, 13);
-    restoreOn(NEW, false, false);
+    restore(NEW, trial(), false);
     machines.get(11).book("north", "trial");
     machines.heal();
     machines.runSeconds(10);
@@ -122,11 +123,12 @@ final class SuccessionTest {
   @Test
   void aTrialDoesNotFenceAClusterThatStartsOneServerAtATime() {
     OLD.forEach(number -> machines.get(number).kill());
-    restoreOn(NEW, false, false);
+    restore(NEW, trial(), false);
 
     for (int number : List.of(4, 5, 1, 6, 2, 3)) {
       machines.restart(number);
       machines.runSeconds(10);
+      assertThat(machines.get(number).isFenced()).isFalse();
     }
 
     assertFenced(NEW);
@@ -134,8 +136,65 @@ final class SuccessionTest {
     assertServes(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neitherServesBesideAnEditedRestoreUntilItsKindIsSaid(boolean replaces) {
+    OLD.forEach(number -> machines.get(number).kill());
+    restoreOn(NEW, false, false);
+    assertThat(machines.get(11).book("north", "new")).isInstanceOf(Answer.Confirmed.class);
+    machines.restart(11, 12, 13);
+
+    machines.restart(1, 2, 3, 4, 5, 6);
+    machines.runSeconds(15);
+
+    assertFenced(OLD);
+    assertFenced(NEW);
+    machines.get(12).ask(new BackupRequest.Succeed(source, replaces, ADDRESSES, !replaces));
+    machines.runSeconds(15);
+    assertFenced(replaces ? OLD : NEW);
+    assertServes(replaces ? 11 : 4);
+  }
+
   @Test
-  void survivorsWithoutADirectoryGiveWayToAnyRestore() {
+  void aRestoreWithoutChangesGivesWayToADirectoryThatWorks() {
+    machines.cutOff(11, 12, 13);
+    begin(NEW, new BackupRequest.Succeed(source, false, ADDRESSES), 11, 12, 13);
+
+    machines.heal();
+    machines.runSeconds(15);
+
+    assertFenced(NEW);
+    assertServes(4);
+  }
+
+  @Test
+  void neitherServesIfSurvivorsWithoutADirectoryHaveGoneOnSinceTheRestore() {
+    SEEDS.forEach(number -> machines.get(number).kill());
+    machines.cutOff(11, 12, 13);
+    restoreOn(NEW, false, false);
+    assertThat(machines.get(4).book("north", "cut-off")).isInstanceOf(Answer.Confirmed.class);
+
+    machines.heal();
+    machines.runSeconds(15);
+
+    assertFenced(HOLDERS);
+    assertFenced(NEW);
+  }
+
+  @Test
+  void aTrialStopsNoSurvivorsWithoutADirectoryEvenOnTheirSeeds() {
+    machines.cutOff(1, 2, 3);
+    restore(SEEDS, trial(), false);
+
+    machines.heal();
+    machines.runSeconds(60);
+
+    assertFenced(SEEDS);
+    assertServes(4);
+  }
+
+  @Test
+  void survivorsWithoutADirectoryGiveWayToARestoreThatIsNoTrial() {
     SEEDS.forEach(number -> machines.get(number).kill());
     machines.cutOff(11, 12, 13);
     restoreOn(NEW, false, false);
@@ -181,13 +240,26 @@ final class SuccessionTest {
     restoreOn(SEEDS, true, false);
     machines.runSeconds(5);
     machines.cutOff(21, 22, 23);
-    restoreOn(THIRD, replaces, false);
+    restore(THIRD, new BackupRequest.Succeed(source, replaces, ADDRESSES, !replaces), false);
 
     machines.heal();
     machines.runSeconds(15);
 
     assertFenced(replaces ? SEEDS : THIRD);
     assertServes(replaces ? 21 : 1);
+  }
+
+  @Test
+  void anotherBackupWithoutAddressesDoesNotEndTheSearch() {
+    machines.cutOff(11, 12, 13);
+    restoreOn(NEW, true, false);
+    machines.get(11).ask(new BackupRequest.Succeed(source, false, List.of()));
+    machines.runSeconds(10);
+
+    machines.heal();
+    machines.runSeconds(10);
+
+    assertFenced(OLD);
   }
 
   @Test
@@ -217,6 +289,15 @@ final class SuccessionTest {
 
   private void restore(List<Integer> seeds, BackupRequest.Succeed step, boolean hasTheOldNames) {
     int[] names = seeds.stream().mapToInt(it -> hasTheOldNames ? it % 10 : it).toArray();
+    begin(seeds, step, names);
+    assertThat(machines.get(seeds.get(0)).create("north", names)).isEqualTo(FOUNDED);
+  }
+
+  private BackupRequest.Succeed trial() {
+    return new BackupRequest.Succeed(source, false, ADDRESSES, true);
+  }
+
+  private void begin(List<Integer> seeds, BackupRequest.Succeed step, int... names) {
     for (int i = 0; i < names.length; i++) {
       machines.startNamesake(seeds, seeds.get(i), names[i]);
     }
@@ -225,7 +306,6 @@ final class SuccessionTest {
         .isEqualTo(FOUNDED);
     assertThat(first.ask(step)).isEqualTo(FOUNDED);
     first.ask(new Request.FoundCluster(END_RESTORE, 0));
-    assertThat(first.create("north", names)).isEqualTo(FOUNDED);
   }
 
   private List<Answer> unfencedAsSeenBy(int number) {

@@ -18,6 +18,7 @@ final class RecoveryCloser {
   private final SimulatedFleet fleet;
   private boolean isStarted;
   private boolean isOff;
+  private int words;
 
   RecoveryCloser(SimulatedFleet fleet) {
     this.fleet = fleet;
@@ -25,6 +26,10 @@ final class RecoveryCloser {
 
   void turnOff() {
     isOff = true;
+  }
+
+  int words() {
+    return words;
   }
 
   void onSent(Request request) {
@@ -40,6 +45,7 @@ final class RecoveryCloser {
     }
     for (SimulatedServer server : fleet.servers()) {
       if (server.isRunning() && isDueOn(server)) {
+        words++;
         var word = new Command.Remove(Directory.UNLISTED);
         server.inNextTurn(() -> server.service().submit(word, TIMEOUT_MILLIS, unused -> {}));
       }

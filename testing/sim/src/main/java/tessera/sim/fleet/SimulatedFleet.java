@@ -203,6 +203,11 @@ public final class SimulatedFleet {
     recoveryCloser.turnOff();
   }
 
+  /** Counts how often a recovery has asked the operator whether any other server is missing. */
+  public int recoveriesClosed() {
+    return recoveryCloser.words();
+  }
+
   RecoveryCloser recoveryCloser() {
     return recoveryCloser;
   }

@@ -9,6 +9,7 @@ import tessera.api.Command;
 import tessera.api.Report;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.group.api.Roster;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
@@ -24,6 +25,7 @@ final class DirectoryLoss {
   private static final String PROMISE = "the directory goes on from a survivor";
   private static final int BOARD_SERVERS = 3;
   private static final int MAX_ORDERS = 20;
+  private static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
   private static final long LONGEST_ABSENCE_NANOS = Duration.ofSeconds(12).toNanos();
 
   private final SimulatedFleet fleet;
@@ -127,7 +129,15 @@ final class DirectoryLoss {
     fleet.network().heal();
     fleet.server(survivor).start();
     // An unreachable server may hold a copy of the directory, so the command must name it too.
-    acceptLoss(survivor, Stream.concat(lost.stream(), down.stream()).toList());
+    List<ServerId> silent = Stream.concat(lost.stream(), down.stream()).toList();
+    // The survivor may have missed the joining of the newest server.
+    ServerId newest = fleet.serverIds().get(fleet.serverIds().size() - 1);
+    ServerId asked = !silent.contains(newest) && random.oneIn(2) ? newest : survivor;
+    if (!asked.equals(survivor)) {
+      pauseOnceOrdered(fleet.server(asked), fleet.server(survivor), fleet.directory().epoch());
+    }
+    int closed = fleet.recoveriesClosed();
+    acceptLoss(asked, silent);
 
     lost.forEach(id -> fleet.server(id).start());
     // No board is made until the servers that are down have offered theirs.
@@ -137,20 +147,35 @@ final class DirectoryLoss {
             random.below(LONGEST_ABSENCE_NANOS),
             () -> down.forEach(id -> fleet.server(id).start()));
     makeBoard(fleet.serverIds().stream().filter(id -> !down.contains(id)).toList());
+    require(
+        fleet.recoveriesClosed() > closed,
+        "a directory that may have forgotten servers makes no board without the operator's word",
+        "%s took the command",
+        asked);
     fleet.heal();
     fleet.runUntil(() -> fleet.boards().stream().allMatch(SimulatedBoard::isCaughtUp));
     // The survivor may have forgotten these servers, and then does not wait for their boards.
     fleet.runFor(Duration.ofSeconds(down.isEmpty() ? 0 : 5));
   }
 
-  private void acceptLoss(ServerId survivor, List<ServerId> silent) {
+  /** Freezes the server that has taken the command, just as the survivor carries it out. */
+  private void pauseOnceOrdered(SimulatedServer asked, SimulatedServer survivor, long epoch) {
+    if (survivor.identity().clusterId().generation() > Roster.eraOf(epoch)) {
+      asked.pause();
+      fleet.world().after(random.below(LONGEST_ABSENCE_NANOS), asked::resume);
+    } else if (fleet.directory().epoch() == epoch) {
+      fleet.world().after(POLL_NANOS, () -> pauseOnceOrdered(asked, survivor, epoch));
+    }
+  }
+
+  private void acceptLoss(ServerId asked, List<ServerId> silent) {
     long epoch = fleet.directory().epoch();
     for (int orders = 0; fleet.directory().epoch() == epoch; orders++) {
       require(orders < MAX_ORDERS, PROMISE, "%s", fleet.directory().describeReplicas());
-      // The survivor may have forgotten a server, and rejects names that it does not know.
-      if (fleet.ask(new Command.Status(), survivor) instanceof Report.Fleet status) {
+      // It may have forgotten a server, and rejects names that it does not know.
+      if (fleet.ask(new Command.Status(), asked) instanceof Report.Fleet status) {
         List<ServerId> lost = status.silent().stream().filter(silent::contains).toList();
-        fleet.order(new Command.AcceptLoss(lost, DirectoryApp.NAME, true), survivor, 1);
+        fleet.order(new Command.AcceptLoss(lost, DirectoryApp.NAME, true), asked, 1);
       }
       fleet.runFor(Duration.ofMillis(1_600));
     }
