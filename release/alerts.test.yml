@@ -241,7 +241,18 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {severity: ticket, job: tessera, instance: s1}
-            exp_annotations: {summary: "The history on s1 is running out of room"}
+            exp_annotations: {summary: "The history on s1 is running out of room: grow the disk, add servers, lower a retention or purge a board"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_archive_edits_cut_total{job="tessera", instance="s1"}', values: '0 0 500x30'}
+      - {series: 'tessera_archive_edits_cut_total{job="tessera", instance="s2"}', values: '0x30'}
+    alert_rule_test:
+      - alertname: TesseraHistoryLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tessera, instance: s1}
+            exp_annotations: {summary: "Edits have left the history on s1 before they expired"}
 
   - interval: 1m
     input_series:

@@ -131,7 +131,15 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The history on {{ $labels.instance }} is running out of room"
+          summary: "The history on {{ $labels.instance }} is running out of room: grow the disk, add servers, lower a retention or purge a board"
+
+      - alert: TesseraHistoryLost
+        expr: >
+          increase(tessera_archive_edits_cut_total[1h]) > 0
+          or increase(tessera_history_edits_lost_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Edits have left the history on {{ $labels.instance }} before they expired"
 
       - alert: TesseraHistoryAtRisk
         expr: >

@@ -2,6 +2,8 @@
 
 **Decision:** about 16 s after a failure, each board that has no member to spare replaces one dead member, even in an outage. The directory remembers the former roster, and returns to it without a command. The stand-in copies no history, and the absent server keeps its own.
 
+A stand-in [now copies the history](who-has-the-history.md) in the background. The rest of this entry stands.
+
 ## The problem
 
 Nine servers held 225 boards of three and five replicas. A zone was lost, and nothing was repaired, because a repair stopped whenever over a quarter of the servers were down. A power cut of 2 s on one more server then left 103 boards waiting for `vouch`. We measured that twice, with the same count.

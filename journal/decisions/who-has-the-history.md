@@ -1,31 +1,49 @@
-# Who has the whole history
+# One function says who has a board's history, and a stand-in always copies
+
+**Decision:** `Group.holdingOf` says *whole*, *lacking* or *unknown* for each member, and only *whole* counts as a copy. A stand-in copies the history in the background. This replaces a rule of [the first design of stand-ins](stand-ins.md).
 
 ## The problem
 
-A snapshot gives a new replica the state in seconds, but the history may take hours. Rosters, readiness and the operator's commands each had their own idea of when a server could be spared,
-and most took silence for consent. Upkeep by the guide [erased histories](../bugs/replacing-servers-erases-history.md) without any fault.
+Independent tests of `8cc89249` found seven ways to lose a history or to call it lost. Six classes each worked out who had it. Some counted every member that had not reported a lack, and so counted one that was empty or silent. The random simulator had missed them all, because it excuses a board on which several copies were destroyed.
 
-## The options
+## The function
 
-These were weighed by reasoning. Only the last was built.
+It lives in `Reconfiguration`, which has the members' last statuses, and needs no new message.
 
-| option | verdict |
+| answer | when |
 | --- | --- |
-| Keep every leaver, dead or alive, until all copies have ended. | The roster would be the only judge. But four members of which one is dead tolerate no further failure, for as long as the copy takes. |
-| Record each finished copy in the directory. | It needs a new format, so it would protect nothing before an upgrade is finalized. The record is also false as soon as a disk is wiped. |
-| Let a leaver keep its history outside the roster, and ask it there. | It adds a kind of leftover, with its own lifetime and routing. |
-| Make a server unready whenever it copies. | One drain would take all the receiving servers out of their load balancer. |
-| **Let the roster guarantee a majority of whole copies, and let surveys report the rest.** | Chosen. Members already tell each other whether they are copying, and the reports only gain fields that older builds ignore. |
+| lacking | The member's last word was that it wants edits, or that its log is empty. |
+| whole | It is in reach, works in a view, and wants none. |
+| unknown | It has not been heard, is silent, or is behind. |
 
-The roster's rule protects the data even from an operator who waits for nothing. `StopCheck` then tells a careful one when all copies are there. It also takes a replica's word about its peers, so a newcomer that is paused, or of an older build, still shows as copying.
+The change of rosters, the stand-in's plan, the report to the directory, the choice of donors and the answer about the retention call it. `ok-to-stop` and a former member are not in the group, so they turn the members' fresh answers into the same three values, and count them with the same method.
 
-## What it does not do
+The copier's verdict is about single edits, so it cannot use a flag of the whole member. It now has one boolean for "somebody may have them", instead of counts of silent members and of those that have discarded edits.
 
-- A sequencer of format 11 applies its old rule, and a server of that format gives its old answers. So finish an upgrade before replacing machines.
-- Nobody records which boards a server has held. So a drain waits for every board that is short of copies, and a server that returns empty after it was replaced is ready while its replacements still copy. `ok-to-stop` does know of those.
-- `ok-to-stop` reserves nothing. A lease would need the directory to tell callers apart: without that, an operator who only asks about one server would be refused the next.
+## The stand-in's copy
 
-## What the checks showed
+The options were weighed by reasoning. Only the last was built.
 
-`WholeHistoryCheck` used to skip any seed with one of 24 kinds of fault. It now excuses a board only if its last copy may have been hit. That alone found no loss in the former code on 233 seeds, whose copies take milliseconds.
-`HastyOperatorTest`, in which a copy outlasts every timeout, failed on 7 of its 8 seeds.
+| Option | Verdict |
+| --- | --- |
+| Copy nothing while a majority has it, and count better. | A stand-in that outlives both regulars still has no history, and an outage can last for days. |
+| Copy like any new member. | It deletes the most code. But a lost zone adds half as much history again to the survivors. Disks that are two thirds full would fill, and boards would refuse edits because of a precaution. |
+| **Copy in the background, into spare room.** | Chosen. A lane copies one such board at a time, only while it copies no other, and rests three times as long as each round took. It stops at 70% of the room. It becomes an ordinary copy once no majority is whole. |
+
+We had hoped to delete the directory's note that a board needs its absentees. It stays, since all members can lose their files after the stand-in has copied.
+
+## The check
+
+`LastHistories` leaves the only copy with a stand-in, an absentee or the largest disk. It then crashes that server as it returns, drains, removes or resizes, and wipes a server as soon as that is allowed. Of 100 seeds, 98 failed on the code before this change.
+
+## Suspicions that were settled
+
+| Suspicion | Outcome |
+| --- | --- |
+| One crash of a returning server makes the members log edits as lost for some seconds. | Real, and [fixed](../bugs/an-absentee-disowns-its-history.md). |
+| `accept-loss` then passes that history to a kept copy without a state. | It had the same cause. No replica without a state does that now. |
+| A wiped regular is ready between its group's and the directory's halves of a swap. | It now waits like an absentee. This was read, and not reproduced. |
+| A stand-in does not notice a death while the directory has no majority. | It now asks its group, and copies in any case. |
+| A leaver without memory or room takes along edits that the others have cut. | It parks them, and the newcomer still wants them. |
+| A replica takes a snapshot, and all its donors are lost before it has copied the history. | No fix is possible, short of refusing to serve until the copy has ended: the edits were on no surviving disk. They are listed as lost. |
+| A kept copy never lends its last edit. | Nothing shows that this edit became safe, so the board may have another under its number. It stays readable in the copy. |

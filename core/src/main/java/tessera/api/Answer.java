@@ -312,13 +312,18 @@ public sealed interface Answer
 
   /**
    * The replica lacks the edits from the first that a {@link Request.HistoryCopy} asks for, up to
-   * this ordinal at least. It has given them up if they are gone, and otherwise still seeks them.
-   *
-   * @param isExpired whether they are gone for their age, so that no member need keep them
+   * this ordinal at least.
    */
-  record Lacking(long lastOrdinal, boolean isGone, boolean isExpired) implements Answer {
-    public Lacking(long lastOrdinal, boolean isGone) {
-      this(lastOrdinal, isGone, false);
+  record Lacking(long lastOrdinal, Why why) implements Answer {
+    public enum Why {
+      /** The board should have them. */
+      MISSING,
+      /** The replica has a record that no peer has confirmed, and takes it if none has a better. */
+      UNCONFIRMED,
+      /** Its history has begun after them, as after a restore without them. */
+      GONE,
+      /** They have outlived their retention, so that no member need keep them. */
+      EXPIRED
     }
 
     @Override

@@ -4,6 +4,7 @@ import static tessera.base.Invariants.invariant;
 
 import java.util.Map;
 import java.util.TreeMap;
+import tessera.api.Answer.Lacking.Why;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
@@ -42,7 +43,8 @@ public final class AnswerCodec {
     CATALOG,
     FOUND_WITH_FACTS,
     CUT_WITH_FACTS,
-    PACKED_EDITS
+    PACKED_EDITS,
+    UNCONFIRMED_HISTORY
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -94,8 +96,7 @@ public final class AnswerCodec {
       out.choice(Kind.PACKED_EDITS).number(packed.lineage()).number(packed.count());
       out.bytes(packed.parcel());
     } else if (answer instanceof Answer.Lacking lacking) {
-      out.choice(lacking.isExpired() ? Kind.EXPIRED_HISTORY : Kind.LACKING);
-      out.number(lacking.lastOrdinal()).flag(lacking.isGone());
+      writeLacking(lacking, out);
     } else if (answer instanceof Answer.Created created) {
       out.choice(Kind.CREATED).flag(created.fresh());
     } else if (answer instanceof Answer.Cut cut
@@ -189,9 +190,10 @@ public final class AnswerCodec {
               in.number(),
               in.bytes());
       case UNTIMED_EDITS -> new Answer.Edits(in.list(EventCodec::readUntimedEdit));
-      case EXPIRED_HISTORY -> new Answer.Lacking(in.number(), in.flag(), true);
       case PACKED_EDITS -> new Answer.PackedEdits(in.number(), in.int31(), in.bytes());
-      case LACKING -> new Answer.Lacking(in.number(), in.flag());
+      case LACKING -> readLacking(in, Why.MISSING, Why.GONE);
+      case EXPIRED_HISTORY -> readLacking(in, Why.EXPIRED, Why.EXPIRED);
+      case UNCONFIRMED_HISTORY -> readLacking(in, Why.UNCONFIRMED, Why.UNCONFIRMED);
       case REDO_POINT -> throw new MalformedException("an answer to a redo");
       case CREATED -> new Answer.Created(in.flag());
       case WATCHING -> new Answer.Watching();
@@ -246,5 +248,20 @@ public final class AnswerCodec {
 
   private static Answer.Listing.Entry readListed(Decoder in) {
     return new Answer.Listing.Entry(BoardSpec.read(in), in.list(ServerId::read));
+  }
+
+  private static void writeLacking(Answer.Lacking lacking, Encoder out) {
+    Why why = lacking.why();
+    out.choice(
+        switch (why) {
+          case MISSING, GONE -> Kind.LACKING;
+          case UNCONFIRMED -> Kind.UNCONFIRMED_HISTORY;
+          case EXPIRED -> Kind.EXPIRED_HISTORY;
+        });
+    out.number(lacking.lastOrdinal()).flag(why == Why.GONE || why == Why.EXPIRED);
+  }
+
+  private static Answer readLacking(Decoder in, Why ifWanted, Why ifGone) {
+    return new Answer.Lacking(in.number(), in.flag() ? ifGone : ifWanted);
   }
 }

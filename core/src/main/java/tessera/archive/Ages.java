@@ -1,7 +1,11 @@
 package tessera.archive;
 
+import static java.util.Comparator.comparingDouble;
+import static java.util.concurrent.TimeUnit.HOURS;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 
@@ -12,6 +16,11 @@ import tessera.base.Encoder;
 final class Ages {
   /** So an entry may outlive its retention by this fraction of it. */
   private static final int MARKS_PER_RETENTION = 16;
+
+  /** However long the retention is, so that a shorter one takes effect at once. */
+  private static final long LONGEST_PAUSE_MILLIS = HOURS.toMillis(6);
+
+  private static final int MAX_MARKS = 4 * MARKS_PER_RETENTION;
 
   private record Mark(long ordinal, long runningMillis) {}
 
@@ -24,16 +33,30 @@ final class Ages {
   boolean note(long ordinal, long existedMillis, long runningMillis, Retention retention) {
     if (!marks.isEmpty()) {
       Mark newest = marks.get(marks.size() - 1);
-      if (ordinal <= newest.ordinal
-          || runningMillis - newest.runningMillis < retention.keepMillis() / MARKS_PER_RETENTION) {
+      long pauseMillis =
+          Math.min(retention.keepMillis() / MARKS_PER_RETENTION, LONGEST_PAUSE_MILLIS);
+      if (ordinal <= newest.ordinal || runningMillis - newest.runningMillis < pauseMillis) {
         return false;
       }
     }
-    if (marks.size() > 4 * MARKS_PER_RETENTION) {
-      marks.remove(0); // The next one is older than the retention too.
+    if (marks.size() > MAX_MARKS) {
+      marks.remove(leastUsefulAt(runningMillis));
     }
     marks.add(new Mark(ordinal, existedMillis));
     return true;
+  }
+
+  /** Finds the mark without which entries are kept the least longer, for their age. */
+  private int leastUsefulAt(long runningMillis) {
+    return IntStream.range(1, marks.size() - 1)
+        .boxed()
+        .min(
+            comparingDouble(
+                i -> {
+                  double newer = marks.get(i + 1).runningMillis;
+                  return (newer - marks.get(i - 1).runningMillis) / (runningMillis - newer + 1);
+                }))
+        .orElseThrow();
   }
 
   /** Returns the ordinal up to which the entries have surely been kept for long enough. */

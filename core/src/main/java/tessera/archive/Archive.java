@@ -30,7 +30,8 @@ import tessera.runtime.Clock;
  * while the batch before it is written.
  *
  * <p>It never drops an entry. When too much waits to be written, because the disk is slow or fails,
- * it {@linkplain Log#holdBack holds back the log}, and the node takes no more messages.
+ * it {@linkplain Log#holdBack holds back the log}, and the node takes no more messages. One that
+ * {@link #isFull} does not, since it takes a message to shorten a retention.
  */
 public final class Archive {
   /** The ledgers of the two batches, in the history's namespace. No group's number gives these. */
@@ -76,6 +77,7 @@ public final class Archive {
   private WriteBuffer written = new WriteBuffer();
 
   private @Nullable Batch foundAgain;
+  private Runnable fullListener = () -> {};
   private long openBatch;
   private long nextCopyNanos = Long.MIN_VALUE;
   private int imports;
@@ -114,6 +116,7 @@ public final class Archive {
             this::noteAges,
             this::surveyItems,
             this::onSurveyed,
+            this::onFullChanged,
             settings,
             log,
             clock,
@@ -153,6 +156,46 @@ public final class Archive {
   /** Returns whether the archive cannot be written, and that has come to hold back the log. */
   public boolean isStuck() {
     return isFailing && isBehind();
+  }
+
+  /**
+   * Returns whether the archives have no share to be cut to, and have taken all of the disk but a
+   * reserve. Their owners must then stop making new entries.
+   */
+  public boolean isFull() {
+    return upkeep.isFull();
+  }
+
+  /** The listener is called when {@link #isFull} has changed. */
+  public void setFullListener(Runnable listener) {
+    fullListener = listener;
+  }
+
+  /** Returns whether entries that can be done without would neither fill it nor push others out. */
+  public boolean hasRoomToSpare() {
+    return upkeep.hasRoomToSpare();
+  }
+
+  /** Returns how much of their room the archives on this disk take. */
+  public int fullPercent() {
+    return (int) upkeep.fullPercent();
+  }
+
+  /** Returns whether it is full, and the entries that have come since threaten the reserve. */
+  boolean isOverrun() {
+    return upkeep.isOverrun();
+  }
+
+  private void onFullChanged() {
+    if (isFull()) {
+      LOG.warn(
+          "The history has filled the disk. Boards refuse edits unless most of their servers have"
+              + " room. Grow the disk, add servers, lower a retention, or purge a board.");
+    } else {
+      LOG.info("The history has room again.");
+    }
+    holdBackLog();
+    fullListener.run();
   }
 
   /** Returns whether so much waits that even the messages that are logged already must wait. */
@@ -280,6 +323,10 @@ public final class Archive {
 
   RunningTime runningTime() {
     return runningTime;
+  }
+
+  int format() {
+    return log.format();
   }
 
   long newStreamId() {
@@ -412,7 +459,7 @@ public final class Archive {
   }
 
   private void holdBackLog() {
-    log.holdBack(isBehind(), isStuck());
+    log.holdBack(isBehind(), isStuck() || isFull());
   }
 
   private void flush() {

@@ -11,9 +11,18 @@ public interface ArchiveFolder {
   /**
    * The room on the disk, in bytes.
    *
-   * @param allowed the share of the disk that the archives on it may take together
+   * @param allowed the share of the disk to which the archives on it are cut, or {@link #NO_SHARE}
    */
-  record Space(long allowed, long free, long total) {}
+  record Space(long allowed, long free, long total) {
+    /**
+     * No entry goes before it has expired. The archives may {@linkplain Archive#isFull fill up}.
+     */
+    public static final long NO_SHARE = Long.MAX_VALUE;
+
+    boolean hasShare() {
+      return allowed != NO_SHARE;
+    }
+  }
 
   /** Says that the disk has refused a write for lack of room. */
   final class NoRoomException extends IOException {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.log.Ledger;
 
 /**
@@ -27,6 +28,11 @@ public final class ArchiveStream {
 
     /** Is called when the missing entries have changed. */
     void onMissingChanged();
+
+    /** Whether others keep the new entries, and can supply them once the archive has room again. */
+    default boolean mayLeaveOut() {
+      return false;
+    }
   }
 
   static final long NO_ID = 0;
@@ -47,6 +53,15 @@ public final class ArchiveStream {
 
   /** The entries up to this one are gone for their age, and not for lack of room. */
   private long expiredThrough;
+
+  /** The entries that have given way to a share of the disk, unless they have expired since. */
+  private Ranges cut = Ranges.NONE;
+
+  /** The entries that the last survey found in packs, whatever the owner has declared. */
+  private Ranges surveyed = Ranges.NONE;
+
+  /** The entries that have been or may have been in the archive since that survey began. */
+  private Ranges storedSinceSurvey = Ranges.NONE;
 
   /** The entries that the owner has declared missing, whatever the packs have. */
   private Ranges declared = Ranges.NONE;
@@ -108,6 +123,8 @@ public final class ArchiveStream {
       expiredThrough = in.remaining() > 0 ? in.number() : 0;
       successors = in.remaining() > 0 ? Successors.read(in) : Successors.NONE;
       note = in.remaining() > 0 ? in.bytes() : NO_NOTE;
+      cut = in.remaining() > 0 ? Ranges.read(in) : Ranges.NONE;
+      surveyed = Ranges.of(floor, Long.MAX_VALUE);
       isChecked = false;
       mayLackChanges = ledger.wasDamaged();
       archive.register(this);
@@ -129,6 +146,10 @@ public final class ArchiveStream {
       save();
     }
     setLast(ordinal);
+    if (archive.isOverrun() && owner.mayLeaveOut()) {
+      leaveOut(ordinal);
+      return;
+    }
     if (batch != archive.openBatch()) {
       bytesInBatchBefore = batch + 1 == archive.openBatch() ? bytesInBatch : 0;
       bytesInBatch = 0;
@@ -136,6 +157,15 @@ public final class ArchiveStream {
     }
     bytesInBatch += content.size();
     archive.add(id, ordinal, millis, content.buffer(), 0, content.size());
+  }
+
+  /** This is not stored, since a survey finds it again. */
+  private void leaveOut(long ordinal) {
+    boolean isFirst = !unfound.contains(ordinal - 1) || lost.contains(ordinal - 1);
+    unfound = unfound.plus(Ranges.of(ordinal - 1, ordinal));
+    if (isFirst) {
+      owner.onMissingChanged();
+    }
   }
 
   public long last() {
@@ -151,6 +181,7 @@ public final class ArchiveStream {
   public void endAt(long ordinal) {
     unsurveyedThrough = isLastKnown ? Math.min(unsurveyedThrough, ordinal) : ordinal;
     markReplaced(Ranges.of(ordinal, last));
+    storedSinceSurvey = storedSinceSurvey.plus(Ranges.of(ordinal, last));
     mayLackChanges = false;
     setLast(ordinal);
     change(() -> ceaseToMiss(Ranges.of(Math.max(ordinal, elsewhereThrough), Long.MAX_VALUE)));
@@ -167,7 +198,7 @@ public final class ArchiveStream {
     if (!archive.protect(id, supplied)) {
       return false;
     }
-    if (!unconfirmed().isEmpty()) {
+    if (!replaced.within(declared).isEmpty()) {
       save(); // No damage may leave a checkpoint without the word that these entries are wrong.
     }
     bytesInBatch = 0;
@@ -206,6 +237,7 @@ public final class ArchiveStream {
   /** Declares these entries missing, even those that are held, unless they are gone. */
   public void want(Ranges ordinals) {
     markReplaced(ordinals.within(held()));
+    storedSinceSurvey = storedSinceSurvey.plus(ordinals.within(held()));
     supplied = supplied.minus(ordinals);
     change(() -> declared = aboveFloor(declared.plus(ordinals)));
   }
@@ -225,6 +257,11 @@ public final class ArchiveStream {
 
   public long expiredThrough() {
     return expiredThrough;
+  }
+
+  /** Returns the entries that have gone for lack of room, and that may not be too old yet. */
+  public Ranges cut() {
+    return cut.minus(Ranges.of(0, expiredThrough));
   }
 
   /** Notes that nobody could supply those of these entries that are wanted. They stay missing. */
@@ -278,9 +315,15 @@ public final class ArchiveStream {
     return Ranges.of(floor, last).minus(declared.minus(supplied));
   }
 
-  /** Returns the entries that were declared missing while they were held, and maybe others. */
+  /** Returns the entries that are declared missing, although the archive may have a version. */
   public Ranges unconfirmed() {
-    return replaced.within(declared);
+    return surveyed.plus(storedSinceSurvey).within(declared).minus(supplied);
+  }
+
+  /** Notes that a read has not found these {@link #unconfirmed} entries. */
+  public void onNotStored(Ranges ordinals) {
+    surveyed = surveyed.minus(ordinals);
+    storedSinceSurvey = storedSinceSurvey.minus(ordinals);
   }
 
   /** Returns the entries that are known not to be stored, whatever the owner has declared. */
@@ -402,6 +445,7 @@ public final class ArchiveStream {
       lost = source.lost;
       replaced = source.replaced;
       successors = source.successors;
+      surveyed = source.surveyed.plus(source.storedSinceSurvey);
       save();
       source.erase();
       archive.register(this);
@@ -430,6 +474,9 @@ public final class ArchiveStream {
     note = NO_NOTE;
     floor = 0;
     expiredThrough = 0;
+    cut = Ranges.NONE;
+    surveyed = Ranges.NONE;
+    storedSinceSurvey = Ranges.NONE;
     elsewhereThrough = 0;
     ages.forgetThrough(Long.MAX_VALUE);
     isChecked = true;
@@ -475,6 +522,8 @@ public final class ArchiveStream {
     Ranges expected = existing().minus(declared).minus(buffered);
     arrivedDuringSurvey = Ranges.NONE;
     unsurveyedThrough = 0;
+    surveyed = surveyed.plus(storedSinceSurvey);
+    storedSinceSurvey = buffered;
     Retention retention = owner.retention();
     long outlived = ages.outlivedThrough(retention, archive.runningTime().millis());
     return new Survey.Item(
@@ -499,7 +548,10 @@ public final class ArchiveStream {
     long floorBefore = floor;
     Ranges lostBefore = lost;
     Ranges unseen = item.unseen.minus(arrivedDuringSurvey).within(existing());
-    unfound = unseen.plus(unfound.within(supplied));
+    Ranges leftOutMeanwhile = Ranges.of(Math.max(item.last, elsewhereThrough), last);
+    unfound = unseen.plus(unfound.within(supplied.plus(leftOutMeanwhile)));
+    surveyed = archive.hasReadAll() ? item.counted : surveyed.plus(item.counted);
+    cut = cut().plus(item.cut());
     lost = lost.within(declared.plus(unfound));
     setFloor(Math.max(floor, item.floor));
     expiredThrough = Math.max(expiredThrough, item.expiredThrough);
@@ -595,8 +647,12 @@ public final class ArchiveStream {
     ages.write(out);
     replaced.write(out);
     successors.write(out.number(expiredThrough));
-    if (note.length > 0) {
+    boolean hasCut = !cut().isEmpty() && archive.format() >= Formats.WHOLE_HISTORIES;
+    if (note.length > 0 || hasCut) {
       out.bytes(note);
+    }
+    if (hasCut) {
+      cut().write(out);
     }
     return out.toBytes();
   }

@@ -50,12 +50,14 @@ final class QuotaProbe {
       refusedSinceNanos = nowNanos;
     } else if (nowNanos - refusedSinceNanos >= UPKEEPS_TO_BE_SURE * settings.upkeepNanos()) {
       refusedSinceNanos = nowNanos;
-      room.onQuotaReached(folder.space());
+      if (folder.space().hasShare()) {
+        room.onQuotaReached(folder.space());
+      }
       if (!isReached) {
         isReached = true;
         LOG.warn(
             "The disk refuses writes although it shows free space, as under a quota. Raise that, or"
-                + " restart with a --history-share that fits in it.");
+                + " purge boards. A --history-share that fits in it cuts the oldest edits instead.");
       }
     }
   }

@@ -4,7 +4,7 @@ package tessera.archive;
  * How long an owner wants its entries.
  *
  * @param nowMillis the time that the owner's clocks have reached, or 0 if that is not known
- * @param givesWay whether the oldest entries may go early, when the archives outgrow their room
+ * @param givesWay whether the oldest entries may go early, when the archives outgrow a share
  */
 public record Retention(long keepMillis, long nowMillis, boolean givesWay) {
   /** Lets nothing expire, for an owner that cannot tell just now. */

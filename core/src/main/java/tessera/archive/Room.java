@@ -3,7 +3,7 @@ package tessera.archive;
 /**
  * How much of their room the archives of a server take.
  *
- * @param usedBytes their size, without the entries that never give way
+ * @param usedBytes their size. Under a share, that leaves out the entries that never give way
  * @param secureBytes the size below which they are not cut, even if other files lower the limit
  */
 record Room(long usedBytes, long limitBytes, long secureBytes, ArchiveFolder.Space space) {
@@ -17,6 +17,21 @@ record Room(long usedBytes, long limitBytes, long secureBytes, ArchiveFolder.Spa
     return Math.min(space.total() / 4, MAX_HEADROOM_BYTES);
   }
 
+  /** Returns what archives without a share leave free, so that they can still be made smaller. */
+  static long reserveOf(ArchiveFolder.Space space) {
+    return Math.min(space.total() / 8, MAX_HEADROOM_BYTES);
+  }
+
+  /** Returns whether archives without a share have reached their limit. */
+  boolean isFull() {
+    return !space.hasShare() && usedBytes > limitBytes;
+  }
+
+  /** Returns whether they have also taken half of the reserve. */
+  boolean isOverrun() {
+    return isFull() && space.free() < reserveOf(space) / 2;
+  }
+
   /** Returns the most that a merge may write. So much of the limit is kept free for it. */
   long mergeBytes() {
     return limitBytes / 16;
@@ -25,7 +40,8 @@ record Room(long usedBytes, long limitBytes, long secureBytes, ArchiveFolder.Spa
   /** Returns whether entries have to give way. */
   boolean isShort() {
     long growthBytes = Math.min(mergeBytes(), headroomOf(space) / 4);
-    return usedBytes > Math.max(limitBytes - mergeBytes(), secureBytes + growthBytes);
+    return space.hasShare()
+        && usedBytes > Math.max(limitBytes - mergeBytes(), secureBytes + growthBytes);
   }
 
   /** Returns the size to which the archives are then cut, which lasts for a while. */
@@ -36,7 +52,7 @@ record Room(long usedBytes, long limitBytes, long secureBytes, ArchiveFolder.Spa
   /** Says how near the archives are to their limit or to a full disk, whichever comes first. */
   long fullPercent() {
     long mostBytes = Math.min(Math.max(limitBytes, secureBytes), usedBytes + space.free());
-    return 100 * usedBytes / Math.max(1, mostBytes);
+    return 100 * usedBytes / Math.max(1, isFull() ? usedBytes : mostBytes);
   }
 
   /**

@@ -10,8 +10,9 @@ import java.util.stream.Stream;
  * archives from growing, so that they do not fill the disk, but never make them smaller. Any thread
  * may use this.
  *
- * <p>When the room is short, the streams of all archives get the same limit on their size, which is
- * as high as the room allows. So the largest lose their oldest entries, and the others lose none.
+ * <p>Without a share, no entry gives way. When a share is short, the streams of all archives get
+ * the same limit on their size, which is as high as the room allows. So the largest lose their
+ * oldest entries, and the others lose none.
  */
 public final class SharedRoom {
   private static final long[] NO_SIZES = {};
@@ -68,10 +69,14 @@ public final class SharedRoom {
   Room measure(long ownBytes, ArchiveFolder.Space space) {
     bytes = ownBytes;
     long share = Math.min(space.allowed(), space.total() - Room.headroomOf(space));
+    long granted = Math.min(share / 8, MAX_GRANTED_BYTES);
+    if (!space.hasShare()) {
+      long all = parts.stream().mapToLong(part -> part.bytes).sum();
+      return new Room(all, Math.max(granted, all + space.free() - Room.reserveOf(space)), 0, space);
+    }
     long most = parts.stream().mapToLong(part -> part.limitUnderQuota).reduce(share, Math::min);
     boolean isSizeKnown = parts.stream().allMatch(it -> it.exemptBytes != ALL && !it.isImporting);
     long used = usedBytes();
-    long granted = Math.min(share / 8, MAX_GRANTED_BYTES);
     long besideOthers = Math.max(granted, used + space.free() - Room.headroomOf(space));
     secureBytes = isSizeKnown ? Math.min(used, Math.max(secureBytes, besideOthers / 8 * 7)) : ALL;
     long secure = parts.stream().mapToLong(part -> part.secureBytes).max().orElseThrow();

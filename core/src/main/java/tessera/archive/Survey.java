@@ -24,7 +24,7 @@ final class Survey implements Task {
   static final class Item {
     final long stream;
     private final long formerFloor;
-    private final long last;
+    final long last;
     private final Ranges replaced;
     private final boolean wasWhole;
     private final Retention retention;
@@ -40,7 +40,7 @@ final class Survey implements Task {
     long expiredThrough;
 
     /** The entries that this pass has met. One that was written twice is counted once. */
-    private Ranges counted = Ranges.NONE;
+    Ranges counted = Ranges.NONE;
 
     private Successors successors = Successors.NONE;
     private long bytes;
@@ -78,6 +78,11 @@ final class Survey implements Task {
     boolean holdsUnder(Retention present) {
       return (present.givesWay() || !retention.givesWay())
           && present.keepMillis() <= retention.keepMillis();
+    }
+
+    /** Returns the entries that had to give way. */
+    Ranges cut() {
+      return entriesCut > 0 ? Ranges.of(Math.max(formerFloor, expiredThrough), floor) : Ranges.NONE;
     }
 
     /** Takes back what the survey has let go. */

@@ -25,10 +25,13 @@ final class Upkeep {
 
   private static final int RESTS_PER_UPKEEP = 50;
 
+  /** Nothing that can be done without is added to archives that have so much of their room. */
+  private static final int MOST_SPARE_PERCENT = 70;
+
   /** What a look at the packs has shown. */
   private record Look(
       Room room,
-      long fullPercent,
+      boolean isQuotaReached,
       long bytes,
       long lastBatch,
       long damagedPacks,
@@ -43,6 +46,7 @@ final class Upkeep {
   private final Runnable noteAges;
   private final Supplier<Map<ArchiveStream, Survey.Item>> items;
   private final Runnable onSurveyed;
+  private final Runnable onFullChanged;
   private final ArchiveSettings settings;
   private final Clock clock;
   private final Clock.Timer timer;
@@ -51,7 +55,9 @@ final class Upkeep {
   private final Set<Long> erased = new HashSet<>();
   private Room room = Room.UNKNOWN;
   private long bytes;
-  private long fullPercent;
+  private boolean isQuotaReached;
+  private boolean isFull;
+  private boolean isOverrun;
   private boolean hasWriteFailed;
   private long damagedPacks;
   private long readabilityChanges;
@@ -70,6 +76,7 @@ final class Upkeep {
       Runnable noteAges,
       Supplier<Map<ArchiveStream, Survey.Item>> items,
       Runnable onSurveyed,
+      Runnable onFullChanged,
       ArchiveSettings settings,
       Log log,
       Clock clock,
@@ -81,6 +88,7 @@ final class Upkeep {
     this.noteAges = noteAges;
     this.items = items;
     this.onSurveyed = onSurveyed;
+    this.onFullChanged = onFullChanged;
     this.settings = settings;
     this.clock = clock;
     this.timer = clock.timer(this::wake);
@@ -98,9 +106,9 @@ final class Upkeep {
         "archive_bytes", "The size of the history on disk.", Metrics.Merge.SUM, () -> bytes);
     metrics.gauge(
         "archive_full_percent",
-        "How much it takes of its share of the disk, or of what other files leave if that is less.",
+        "How much it takes of the room that other files leave, or of its share if that is less.",
         Metrics.Merge.MAX,
-        () -> fullPercent);
+        this::fullPercent);
   }
 
   /** Surveys at once, because until then nobody knows whether the files have all entries. */
@@ -119,6 +127,22 @@ final class Upkeep {
     return room;
   }
 
+  long fullPercent() {
+    return isQuotaReached ? 100 : room.fullPercent();
+  }
+
+  boolean hasRoomToSpare() {
+    return fullPercent() < MOST_SPARE_PERCENT;
+  }
+
+  boolean isFull() {
+    return isFull;
+  }
+
+  boolean isOverrun() {
+    return isOverrun;
+  }
+
   /** Returns whether the last survey could read all packs. */
   boolean hasReadAll() {
     return unreadablePacks == 0;
@@ -131,11 +155,32 @@ final class Upkeep {
 
   void onErased(long stream) {
     erased.add(stream);
+    if (!hasRoomToSpare()) {
+      surveySoon();
+    }
   }
 
   void onPackWritten() {
     packsDuringMerge++;
+    if (isBusy) {
+      // A long task must not hide that the disk fills.
+      store.submit(this::measure, this::onMeasured, unused -> {});
+    }
     wake();
+  }
+
+  private Room measure() throws IOException {
+    return shared.measure(store.bytes(), store.folder().space());
+  }
+
+  private void onMeasured(Room now) {
+    room = now;
+    boolean isOutOfQuota = isQuotaReached && !now.space().hasShare();
+    isOverrun = isOutOfQuota || now.isOverrun();
+    if (isFull != (isOutOfQuota || now.isFull())) {
+      isFull = !isFull;
+      onFullChanged.run();
+    }
   }
 
   /** On a full disk, has the log and a sweep free what they can spare. */
@@ -162,10 +207,10 @@ final class Upkeep {
     store.submit(
         () -> {
           quota.step(lacksRoom, nowNanos);
-          Room now = shared.measure(store.bytes(), store.folder().space());
+          Room now = measure();
           return new Look(
               now,
-              quota.isReached() ? 100 : now.fullPercent(),
+              quota.isReached(),
               store.bytes(),
               store.lastBatch(),
               store.damagedPacks(),
@@ -180,9 +225,15 @@ final class Upkeep {
   private void choose(Look look, boolean maySurvey) {
     noteAges.run();
     isMerging = false;
-    room = look.room;
     bytes = look.bytes;
-    fullPercent = look.fullPercent;
+    isQuotaReached = look.isQuotaReached;
+    onMeasured(look.room);
+    if (isFull) {
+      surveySoon();
+    }
+    if (isFull && isQuotaReached) {
+      log.makeRoom(settings.workingBytes()); // A lower retention has to be logged, and swept.
+    }
     if (look.damagedPacks > damagedPacks) {
       LOG.warn("A file of the history was damaged. Its edits will be copied from other servers.");
       damaged.add(look.damagedPacks - damagedPacks);
@@ -225,7 +276,8 @@ final class Upkeep {
           asked.forEach(ArchiveStream::onSurveyed);
           onSurveyed.run();
           onCut(survey.entriesCut());
-          run(new Sweep(store, shared, survey, targetBytes), () -> 0, () -> look(false));
+          var sweep = new Sweep(store, shared, survey, isFull ? 0 : targetBytes);
+          run(sweep, () -> 0, () -> look(false));
         });
   }
 
@@ -281,7 +333,7 @@ final class Upkeep {
 
   private void onFailure(IOException failure) {
     LOG.debug("The upkeep of the archive will be tried again", failure);
-    if (failure instanceof ArchiveFolder.NoRoomException && room.isShort()) {
+    if (failure instanceof ArchiveFolder.NoRoomException && (room.isShort() || isFull)) {
       log.makeRoom(settings.packBytes()); // A pack must be rewritten before its room is freed.
     }
     surveySoon();

@@ -85,6 +85,7 @@ public final class BoardTable {
             board -> historyListener.accept(board),
             new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock),
             new Encoder());
+    archive.setFullListener(() -> liveness.announceFullStore(archive.isFull()));
     metrics.gauge(
         "parked_histories",
         "Histories of boards that this server has left, which it may yet have to give back.",
@@ -266,7 +267,14 @@ public final class BoardTable {
 
   /** Returns whether this lane takes no edits, because it cannot write its log or its history. */
   public boolean lacksRoom() {
-    return archive().isStuck() || (resources.log().isDiskFull() && resources.log().isExhausted());
+    return archive().isStuck()
+        || archive().isFull()
+        || (resources.log().isDiskFull() && resources.log().isExhausted());
+  }
+
+  /** Returns how much of their room the histories on this server's disk take. */
+  public int historyPercent() {
+    return archive().fullPercent();
   }
 
   void usePeerPages(HistoryStore.PeerPages peerPages) {

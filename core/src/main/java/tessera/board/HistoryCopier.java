@@ -6,19 +6,23 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
+import tessera.api.Answer.Lacking.Why;
 import tessera.api.Command;
 import tessera.api.EraId;
 import tessera.api.Report;
@@ -36,6 +40,7 @@ import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.SeqJumps;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.Holding;
 import tessera.runtime.Clock;
 
 /**
@@ -46,11 +51,13 @@ import tessera.runtime.Clock;
  * <p>A copy goes over all that is missing in passes, and is never given up. Edits that every other
  * member has said that it lacks, and that no former member or kept copy lends, are <em>lost</em>:
  * nobody waits for them any more, but they are still asked for now and then. A member that is
- * silent may have them, however long that lasts. It is passed over only if they have expired, or
- * more members than are silent have discarded them.
+ * silent may have them, however long that lasts. It is passed over only if they have expired.
  *
  * <p>A replica that is catching up copies too, since it may never meet a majority. It only takes
  * what its peers give, and leaves every conclusion from a lack until it has caught up.
+ *
+ * <p>A {@linkplain Plan#isSpareCopy spare copy} is made in the background: while no other is, in a
+ * quarter of the time, and only into room that the disk can spare.
  *
  * <p>A few boards are copied at a time. One whose peers do not answer makes way for the others.
  * While pages do arrive, a copy also asks all peers for the pages that follow. Only the answers for
@@ -82,17 +89,20 @@ public final class HistoryCopier {
     /** Whether a peer's disk is known not to return, so that it need not answer. */
     boolean isGivenUp(ServerId peer);
 
-    /** Returns the servers that are off the roster, and are expected back with their history. */
-    default List<ServerId> absenteesOf(Group group) {
-      return List.of();
+    /**
+     * Returns the servers that are off the roster, and are expected back with their history. It
+     * returns nothing while this server's view of the directory is too old to tell.
+     */
+    default Optional<List<ServerId>> absenteesOf(Group group) {
+      return Optional.of(List.of());
     }
 
     default boolean isUp(ServerId server) {
       return true;
     }
 
-    /** Whether this replica can do without the edits that it lacks, for now. */
-    default boolean mayPutOff(Group group) {
+    /** Whether this replica is a stand-in, and a majority has the whole history without it. */
+    default boolean isSpareCopy(Group group) {
       return false;
     }
   }
@@ -125,6 +135,10 @@ public final class HistoryCopier {
 
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
   private static final long PUT_OFF_NANOS = SECONDS.toNanos(2);
+
+  /** After each round, a spare copy rests this many times as long. */
+  private static final int RESTS_PER_SPARE_ROUND = 3;
+
   private static final long WRITE_NANOS = MILLISECONDS.toNanos(50);
 
   /** The wait after a pass that has failed doubles so many times. */
@@ -145,7 +159,9 @@ public final class HistoryCopier {
   private final Map<GroupId, Copy> unfinished = new HashMap<>();
   private final Set<GroupId> incomplete = new HashSet<>();
   private final Queue<Copy> due = new ArrayDeque<>();
+  private final Set<Copy> dueSpares = new LinkedHashSet<>();
   private int running;
+  private long nextSpareNanos = Long.MIN_VALUE;
 
   /** A lane's first pages are small, since a link finds a narrow path only by losing datagrams. */
   private int firstPageEdits = 1;
@@ -203,7 +219,8 @@ public final class HistoryCopier {
 
   /**
    * Answers a former member. This replica has applied all that the other had, once it has delivered
-   * a view without it.
+   * a view without it. It says that it has reached its {@code seq} if it has all those edits, and
+   * that it lacks some if it has given them up before they expired. It refuses while it wants any.
    */
   public Answer onOffer(Command.OfferEdits offer) {
     Board board = boards.get(new GroupId(offer.group()));
@@ -219,7 +236,9 @@ public final class HistoryCopier {
       offered = offered.plus(Ranges.of(offer.bounds().get(i - 1), offer.bounds().get(i)));
     }
     if (board.editHistory().lacksNoneOf(offered)) {
-      return new Answer.Reached(board.seq());
+      return board.editHistory().hasGivenUpAnyOf(offered)
+          ? new Answer.Lacking(0, Why.GONE)
+          : new Answer.Reached(board.seq());
     }
     Copy copy = unfinished.get(board.group().id());
     if (copy != null) {
@@ -230,10 +249,15 @@ public final class HistoryCopier {
 
   /** Returns the first stretches of edits that this replica has found to be lost. */
   public static List<Report.Gap> gapsOf(Board board) {
-    return board.editHistory().gaps().ranges().stream()
+    return board.editHistory().lost().ranges().stream()
         .limit(MAX_GAPS_SHOWN)
         .map(range -> gapOf(board, range))
         .toList();
+  }
+
+  /** Returns the edits that this replica has cut for room, and that would not have expired yet. */
+  public static Stream<Report.Gap> cutsOf(Board board) {
+    return board.editHistory().cut().ranges().stream().map(range -> gapOf(board, range));
   }
 
   private static Report.Gap gapOf(Board board, Ranges.Range range) {
@@ -242,7 +266,9 @@ public final class HistoryCopier {
   }
 
   public void onPlanChanged(Board board) {
-    if (unfinished.containsKey(board.group().id())) {
+    Copy copy = unfinished.get(board.group().id());
+    if (copy != null) {
+      copy.onPlanChanged();
       noteProgress(board);
     }
   }
@@ -272,11 +298,15 @@ public final class HistoryCopier {
     if (board.editHistory().isIncomplete()
         && !board.isCatchingUp()
         && !board.group().isFrozen()
-        && !plan.mayPutOff(board.group())) {
+        && !isPutOff(board)) {
       incomplete.add(id);
     } else if (incomplete.remove(id)) {
       announcer.setWithin(0);
     }
+  }
+
+  private boolean isPutOff(Board board) {
+    return !archive.hasRoomToSpare() && plan.isSpareCopy(board.group());
   }
 
   private void onClosed(GroupId id) {
@@ -285,7 +315,7 @@ public final class HistoryCopier {
   }
 
   private void enqueue(Copy copy) {
-    due.add(copy);
+    (plan.isSpareCopy(copy.board.group()) ? dueSpares : due).add(copy);
     starter.setWithin(0);
   }
 
@@ -294,6 +324,16 @@ public final class HistoryCopier {
       running++;
       due.remove().resume();
     }
+    if (running > 0 || dueSpares.isEmpty()) {
+      return;
+    } else if (clock.nanos() < nextSpareNanos) {
+      starter.setWithin(nextSpareNanos - clock.nanos());
+      return;
+    }
+    Copy spare = dueSpares.iterator().next();
+    dueSpares.remove(spare);
+    running++;
+    spare.resume();
   }
 
   /** The copying of one board's history. It counts edits by their ordinals, which have no gaps. */
@@ -315,7 +355,8 @@ public final class HistoryCopier {
     private int failures;
     private final Clock.Timer rest = clock.timer(this::beginPass);
     private boolean isResting;
-    private boolean wasPutOff;
+    private long resumedNanos;
+    private boolean awaitsDirectory;
     private boolean wasCatchingUp;
 
     /** The view in which this pass began. */
@@ -331,7 +372,7 @@ public final class HistoryCopier {
       this.board = board;
       this.history = board.editHistory();
       this.view = board.group().view().number();
-      this.reported = history.gaps();
+      this.reported = history.lost();
     }
 
     /** Catching up usually takes a moment, and should not share its links with the history. */
@@ -345,7 +386,22 @@ public final class HistoryCopier {
       }
     }
 
+    void onPlanChanged() {
+      hurryIfNeeded();
+      if (awaitsDirectory && isResting) {
+        rest.setWithin(0);
+      }
+    }
+
+    private void hurryIfNeeded() {
+      if (dueSpares.contains(this) && !plan.isSpareCopy(board.group())) {
+        dueSpares.remove(this);
+        enqueue(this);
+      }
+    }
+
     void onBoardChanged() {
+      hurryIfNeeded();
       if (board.isCatchingUp()) {
         return;
       }
@@ -353,7 +409,7 @@ public final class HistoryCopier {
       wasCatchingUp = false;
       if (hasJustCaughtUp) {
         failures = 0;
-        reported = history.gaps();
+        reported = history.lost();
       }
       if (isResting && (hasJustCaughtUp || view != board.group().view().number())) {
         failures = 0;
@@ -374,6 +430,7 @@ public final class HistoryCopier {
       isResting = false;
       view = board.group().view().number();
       skippedThrough = 0;
+      awaitsDirectory = false;
       enqueue(this);
     }
 
@@ -381,6 +438,7 @@ public final class HistoryCopier {
       if (!isCurrent()) {
         return;
       }
+      resumedNanos = clock.nanos();
       Ranges.Range range = history.nextToCopy(skippedThrough, board.seq());
       if (!history.lacksEdits()) {
         unfinished.remove(board.group().id());
@@ -390,12 +448,11 @@ public final class HistoryCopier {
       } else if (!board.needsWholeHistory()) {
         history.discardThrough(range.last());
         resume();
-      } else if (wasPutOff || plan.mayPutOff(board.group())) {
-        // It takes two looks to begin, since a peer that restarts lacks its history for a moment.
-        wasPutOff = plan.mayPutOff(board.group());
+      } else if (isPutOff(board) || archive.isFull()) {
         noteProgress(board);
         restFor(PUT_OFF_NANOS);
       } else {
+        noteProgress(board);
         copy(range);
       }
     }
@@ -413,7 +470,7 @@ public final class HistoryCopier {
     }
 
     private void reportLosses() {
-      for (Ranges.Range range : history.gaps().minus(reported).ranges()) {
+      for (Ranges.Range range : history.lost().minus(reported).ranges()) {
         lostEdits.add(range.last() - range.after());
         Report.Gap gap = gapOf(board, range);
         LOG.error(
@@ -422,12 +479,23 @@ public final class HistoryCopier {
             gap.firstSeq(),
             gap.lastSeq());
       }
-      reported = history.gaps();
+      reported = history.lost();
     }
 
     private void onCopied(long fetchedBytes) {
       failures = 0;
-      archive.afterCopyRoom(fetchedBytes, this::resume);
+      archive.afterCopyRoom(fetchedBytes, this::goOn);
+    }
+
+    private void goOn() {
+      if (plan.isSpareCopy(board.group())) {
+        long tookNanos = Math.min(clock.nanos() - resumedNanos, ROUND_NANOS);
+        nextSpareNanos = clock.nanos() + RESTS_PER_SPARE_ROUND * tookNanos;
+        enqueue(this);
+        makeWay();
+      } else {
+        resume();
+      }
     }
 
     private void skipThrough(long ordinal) {
@@ -522,9 +590,13 @@ public final class HistoryCopier {
       private final long after;
       private long lackingThrough;
       private int asked;
-      private int silent;
-      private int discarders;
-      private boolean isExpired;
+
+      /** Whether a server that may have the edits has not said that it lacks them. */
+      private boolean isAnyUnknown;
+
+      /** The reasons for which peers lack them. */
+      private final Set<Why> lacks = EnumSet.noneOf(Why.class);
+
       private final boolean mayConclude = !board.isCatchingUp();
       private final long beganNanos = clock.nanos();
       private int awaited;
@@ -540,9 +612,7 @@ public final class HistoryCopier {
       void begin() {
         Group group = board.group();
         List<ServerId> donors =
-            peers.stream()
-                .filter(it -> group.isWorkingAt(it) && !group.holdersOfLeavers().contains(it))
-                .toList();
+            peers.stream().filter(it -> group.holdingOf(it) == Holding.WHOLE).toList();
         int pages = donors.isEmpty() ? 1 : Math.min(pagesAtOnce, mostPagesAtOnce());
         long last = lackingThrough;
         int step = pageEdits;
@@ -633,12 +703,14 @@ public final class HistoryCopier {
           onCopied(fetchedBytes); // Later pages have arrived, so the lack may be a smaller one.
         } else if (!mayConclude) {
           skipThrough(lackingThrough);
-        } else if (silent > 0 || isExpired) {
-          // No peer has confirmed a former member's last hashes, so members go first.
-          silent += plan.absenteesOf(board.group()).isEmpty() ? 0 : 1;
-          onAllLacking();
+        } else if (isAnyUnknown || lacks.contains(Why.EXPIRED)) {
+          onAllLacking(); // No peer has confirmed a former member's last hashes, so members go
+          // first.
         } else {
-          var formers = new LinkedHashSet<>(plan.absenteesOf(board.group()));
+          Optional<List<ServerId>> absentees = plan.absenteesOf(board.group());
+          isAnyUnknown = absentees.isEmpty();
+          awaitsDirectory |= isAnyUnknown;
+          var formers = new LinkedHashSet<>(absentees.orElse(List.of()));
           offerers.removeAll(peers);
           formers.addAll(offerers);
           recallFrom(formers.iterator());
@@ -652,7 +724,7 @@ public final class HistoryCopier {
         }
         ServerId former = formers.next();
         if (!offerers.contains(former) && !plan.isUp(former)) {
-          silent++;
+          isAnyUnknown = true;
           recallFrom(formers);
           return;
         }
@@ -689,14 +761,19 @@ public final class HistoryCopier {
           lackingThrough = Math.min(lackingThrough, lacking.lastOrdinal());
         } else {
           offerers.remove(former);
-          silent++;
+          isAnyUnknown = true;
         }
       }
 
       private void onAllLacking() {
-        if (silent > 0 && discarders <= silent && !isExpired) {
+        if (lacks.contains(Why.EXPIRED)) {
+          // Any earlier edit that this replica still has is older yet.
+          history.expireThrough(lackingThrough);
+          skipThrough(lackingThrough);
+        } else if (isAnyUnknown) {
           onSilence();
         } else {
+          lackingThrough = history.alikeThrough(after, lackingThrough);
           history.salvage(after, lackingThrough, this::onSalvaged);
         }
       }
@@ -707,7 +784,7 @@ public final class HistoryCopier {
         }
         if (outcome == HistoryPage.Outcome.FOUND) {
           onCopied(0);
-        } else if (outcome != HistoryPage.Outcome.MISSING) {
+        } else if (outcome != HistoryPage.Outcome.MISSING || lacks.contains(Why.UNCONFIRMED)) {
           skipThrough(lackingThrough);
         } else {
           borrowOr(this::conclude);
@@ -724,7 +801,7 @@ public final class HistoryCopier {
       }
 
       private void borrowOr(Runnable otherwise) {
-        if (discarders == 0 && history.origin() != Origin.NONE) {
+        if (!lacks.contains(Why.GONE) && history.origin() != Origin.NONE) {
           borrowAfter(after, otherwise);
         } else {
           otherwise.run();
@@ -759,11 +836,7 @@ public final class HistoryCopier {
       }
 
       private void conclude() {
-        if (isExpired && history.beginsAfter(after)) {
-          history.expireThrough(lackingThrough);
-        } else {
-          history.onLackingEverywhere(after, lackingThrough, discarders > 0);
-        }
+        history.onLackingEverywhere(after, lackingThrough, lacks.contains(Why.GONE));
         skipThrough(lackingThrough);
       }
 
@@ -778,10 +851,9 @@ public final class HistoryCopier {
         }
         if (answer instanceof Answer.Lacking lacking && lacking.lastOrdinal() > after) {
           lackingThrough = Math.min(lackingThrough, lacking.lastOrdinal());
-          discarders += lacking.isGone() ? 1 : 0;
-          isExpired |= lacking.isExpired();
+          lacks.add(lacking.why());
         } else if (!board.isWorking() || !plan.isGivenUp(peers.get(asked))) {
-          silent++;
+          isAnyUnknown = true;
         }
         asked++;
         askNext();

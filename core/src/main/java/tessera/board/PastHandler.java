@@ -17,7 +17,7 @@ import tessera.app.DiffingApp;
 import tessera.board.history.FilteredPage;
 import tessera.board.history.HistoryScan;
 import tessera.board.history.PastState;
-import tessera.group.api.Group;
+import tessera.group.api.Holding;
 
 /** Answers the questions about one board's past. */
 record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
@@ -137,10 +137,8 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
   }
 
   private boolean isPeerBetter() {
-    Group group = board.group();
     return board.editHistory().isIncomplete()
-        && group.roster().servers().stream()
-            .anyMatch(it -> group.isWorkingAt(it) && !group.holdersOfLeavers().contains(it));
+        && !board.group().serversThatAre(Holding.WHOLE).isEmpty();
   }
 
   private void filter(PastRequest.Filter filter, Consumer<Answer> answer) {

@@ -55,7 +55,7 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
   public Retention retention() {
     // A replica that is behind may not know yet that the board has asked for longer.
     if (!board.isCreated() || !board.isWorking()) {
-      return Retention.UNKNOWN;
+      return board.isDeleted() ? Retention.FOR_EVER : Retention.UNKNOWN;
     }
     long agreedMillis = resources.majorityClock().agreedMillis(board.group().roster());
     long nowMillis = Math.min(resources.clock().wallMillis(), agreedMillis);
@@ -65,7 +65,13 @@ record RetentionHandler(Board board, BoardResources resources) implements Archiv
       // While any edit stays, whole days expire. The others of its day would lose their base.
       nowMillis = BaseSchedule.startOfDay(board.name(), nowMillis);
     }
-    return new Retention(keepMillis, nowMillis, true);
+    // A deleted board must come back as it was, and frees its room when it is purged.
+    return new Retention(keepMillis, nowMillis, !board.isDeleted());
+  }
+
+  @Override
+  public boolean mayLeaveOut() {
+    return board.needsWholeHistory() && new HistoryRoom(board, resources).isOnMajority();
   }
 
   @Override

@@ -283,7 +283,8 @@ public record BoardEntry(
         needs ? true : null);
   }
 
-  BoardEntry resized(int count) {
+  /** Returns the entry with another size. It has no regulars unless it keeps them. */
+  BoardEntry resized(int count, boolean keepsRegulars) {
     return new BoardEntry(
         name,
         settings,
@@ -296,8 +297,8 @@ public record BoardEntry(
         rate,
         restoredBytes,
         deleted,
-        null,
-        null);
+        keepsRegulars ? regulars : null,
+        keepsRegulars ? needsAbsentees : null);
   }
 
   BoardEntry withRate(int editsPerSecond) {

@@ -93,7 +93,7 @@ final class FleetControl {
 
     new RoomReporter(
             stack.self(),
-            () -> stack.log().isDiskFull() || archive.isStuck(),
+            () -> stack.log().isDiskFull() || archive.isStuck() || archive.isFull(),
             mirror,
             directory,
             clock)

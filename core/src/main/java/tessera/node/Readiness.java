@@ -242,9 +242,13 @@ final class Readiness implements DirectoryMirror.Listener {
     return boards.get(group) != null || groups.rosterInTombstone(group).isPresent();
   }
 
-  /** Whether the group has let this server go, and the directory has yet to hear of it. */
+  /**
+   * Whether the group has let this server go, and the directory has yet to hear of it. A regular is
+   * then about to be an absentee, and waits for its place like one.
+   */
   private boolean hasLeft(BoardEntry board) {
     return board.leavers().contains(self)
+        && (hasCopiedHistory || !board.isRegular(self))
         && groups
             .rosterInTombstone(board.group())
             .filter(roster -> roster.epoch() > board.roster().epoch())

@@ -239,7 +239,7 @@ class HistoryTest {
     // The peers have discarded their history, and each answer takes as long as an edit.
     for (int i = 0; i < 100 && !answers.isEmpty(); i++) {
       lagging.applyEdits(1, "1");
-      answers.remove(0).accept(new Answer.Lacking(lagging.board.seq(), true));
+      answers.remove(0).accept(new Answer.Lacking(lagging.board.seq(), Answer.Lacking.Why.GONE));
       lagging.settle();
     }
 

@@ -19,7 +19,7 @@ class ShortTargetTest {
             .filter(each -> !each.isDirectory())
             .findFirst()
             .orElseThrow()
-            .resized(3)
+            .resized(3, false)
             .at(new Roster(three))
             .boundFor(List.of(three.get(0), three.get(2)));
 

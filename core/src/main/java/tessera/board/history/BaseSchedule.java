@@ -50,6 +50,9 @@ public final class BaseSchedule {
   /** No edit up to this ordinal has a base. */
   private long unbasedThrough = NOT_BEGUN;
 
+  /** No edit that this replica keeps has one up to this ordinal. Peers may keep earlier edits. */
+  private long searchedThrough;
+
   /** Returns when the board's day began that this time is in. */
   public static long startOfDay(String board, long millis) {
     long phase = Math.floorMod((board.hashCode() * 0x9e3779b97f4a7c15L) >> 16, DAY_MILLIS);
@@ -105,9 +108,18 @@ public final class BaseSchedule {
     return Math.max(0, unbasedThrough);
   }
 
-  /** Notes what a search has shown, or with 0 that a restored history may have brought bases. */
-  void onUnbasedThrough(long ordinal) {
-    unbasedThrough = Math.max(unbasedThrough, ordinal);
+  /** Notes that a restored history may have brought bases. */
+  void onRestoredWhole() {
+    unbasedThrough = Math.max(unbasedThrough, 0);
+  }
+
+  /** Returns the ordinal after which a search for this replica's first base begins. */
+  long searchedThrough() {
+    return Math.max(searchedThrough, unbasedThrough);
+  }
+
+  void onSearchedThrough(long ordinal) {
+    searchedThrough = Math.max(searchedThrough, ordinal);
   }
 
   void write(Encoder out, long format) {
@@ -121,7 +133,8 @@ public final class BaseSchedule {
     var schedule = new BaseSchedule();
     if (format >= Formats.BASES) {
       schedule.steadyAfter = in.number();
-      schedule.unbasedThrough = in.number();
+      // Earlier builds also stored what a search of a shortened history had shown.
+      schedule.unbasedThrough = Math.min(in.number(), Math.max(0, schedule.steadyAfter));
       schedule.lastDigest = in.fixed64();
       schedule.lastMillis = in.number();
       schedule.lastDatedMillis = in.number();

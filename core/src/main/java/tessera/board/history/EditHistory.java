@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.Answer.Lacking.Why;
 import tessera.api.EraId;
 import tessera.api.Event;
 import tessera.api.HistoryGaps;
@@ -66,7 +68,6 @@ public final class EditHistory {
 
   private long lastInSnapshot;
   private long lastTrusted;
-  private long discardedElsewhere;
 
   /** Whether the history is that of an earlier replica, and this one has no state yet. */
   private boolean isInherited;
@@ -87,12 +88,16 @@ public final class EditHistory {
     this.owner = owner;
     Ledger ledger = store.log().ledger(Log.Namespace.HISTORY, group.id().number());
     ParkedHistory parked = store.parked().take(group.id());
-    this.stream = parked != null ? parked.stream : store.archive().open(ledger, owner);
-    stream.setOwner(owner);
-    this.isInherited = parked != null;
-    this.lastInherited = parked != null ? ParkedHistory.lastTrustedIn(stream) : 0;
+    this.stream =
+        parked != null ? parked.stream : store.archive().open(ledger, KeptHistory.NO_OWNER);
     store.claim(group.id().number());
     this.former = parked != null ? parked.former : store.formerOf(group.id().number());
+    this.isInherited = ParkedHistory.isInherited(stream);
+    this.lastInherited = isInherited ? ParkedHistory.lastTrustedIn(stream) : 0;
+    if (isInherited && parked == null) {
+      ParkedHistory.recover(stream, former, false); // The server has restarted since it took it.
+    }
+    stream.setOwner(owner);
     if (store.claim(LoggedHistory.copiesLedgerOf(group)) || ledger.lastIndex() > 0) {
       beginImport();
     }
@@ -151,7 +156,7 @@ public final class EditHistory {
 
   private void append(
       long seq, long millis, StateHash hash, long view, EditPart part, byte @Nullable [] base) {
-    isInherited = false;
+    endInheritance();
     if (!isBeingImported(seq)) {
       stream.append(
           jumps.ordinalOf(seq),
@@ -206,7 +211,7 @@ public final class EditHistory {
 
   /** Notes that the edits which a restore has uploaded may have bases. */
   public void onRestoredWhole() {
-    schedule.onUnbasedThrough(0);
+    schedule.onRestoredWhole();
   }
 
   /** Begins the history after the {@code seq} to which the board was restored or has jumped. */
@@ -299,7 +304,14 @@ public final class EditHistory {
     stream.endAt(ordinal);
     lastInSnapshot = ordinal;
     lastTrusted = ordinal;
-    isInherited = false;
+    endInheritance();
+  }
+
+  private void endInheritance() {
+    if (isInherited) {
+      isInherited = false;
+      stream.setNote(new byte[0]);
+    }
   }
 
   /** Passes over what {@link #write} wrote. It fills in the jumps, and returns the origin. */
@@ -337,10 +349,10 @@ public final class EditHistory {
 
   /**
    * The former histories go along, since they may have edits that had yet to be copied. A history
-   * that was only inherited stays to be parked again, since the copy has no state to read it by.
+   * that is older than the replica stays to be parked, since the copy has no state to read it by.
    */
   void handOverTo(ArchiveStream heir, FormerHistories ofHeir) {
-    if (isInherited) {
+    if (isInherited || group.hasOnlyViews()) {
       return;
     }
     cancelImport();
@@ -407,27 +419,49 @@ public final class EditHistory {
 
   /** Returns the {@code seq} of the oldest edit that is kept, or of the next edit if none is. */
   public long oldestSeq() {
-    // A reader that went back to older edits would meet the discarded ones again.
-    long discarded = lost().contains(discardedElsewhere) ? discardedElsewhere : 0;
-    return jumps.seqOf(Math.max(stream.first(), discarded + 1));
+    return jumps.seqOf(stream.first());
   }
 
   /** Tells a peer how far the lack reaches that a read after this {@code seq} has met. */
   public Answer.Lacking lackAfter(long seq) {
-    long ordinal = jumps.ordinalOf(seq) + 1;
+    long after = jumps.ordinalOf(seq);
+    long ordinal = after + 1;
     if (ordinal <= stream.expiredThrough()) {
-      return new Answer.Lacking(stream.expiredThrough(), true, true);
+      return new Answer.Lacking(stream.expiredThrough(), Why.EXPIRED);
     }
-    return new Answer.Lacking(stream.lackingThrough(ordinal), stream.isGone(ordinal));
+    long last = alikeThrough(after, stream.lackingThrough(ordinal));
+    if (stream.isGone(ordinal) && !cut().contains(ordinal)) {
+      return new Answer.Lacking(last, Why.GONE);
+    }
+    boolean mayHave =
+        salvageable().contains(ordinal) && store.log().format() >= Formats.WHOLE_HISTORIES;
+    return new Answer.Lacking(last, mayHave ? Why.UNCONFIRMED : Why.MISSING);
+  }
+
+  /** Shortens a stretch of lacking edits to those that lack for the same reason as its first. */
+  public long alikeThrough(long after, long last) {
+    return Stream.of(cut(), salvageable())
+        .flatMap(it -> it.ranges().stream())
+        .flatMap(range -> Stream.of(range.after(), range.last()))
+        .filter(bound -> bound > after)
+        .reduce(last, Math::min);
+  }
+
+  /** Returns the missing edits that {@link #salvage} may find, and has not looked for in vain. */
+  private Ranges salvageable() {
+    return stream
+        .unconfirmed()
+        .plus(former.usableIn(group.roster().era()).within(stream.wanted()))
+        .within(Ranges.of(0, lastUnrefuted))
+        .minus(lost());
   }
 
   /** Tells a client how far the gap reaches that follows this {@code seq}, up to an ordinal. */
   public Answer gapAfter(long seq, long lastOrdinal) {
     long after = jumps.skipGapsAfter(seq);
-    long last = Math.min(lackAfter(after).lastOrdinal(), lastOrdinal);
     long before = jumps.ordinalOf(after);
-    boolean isLost =
-        gaps().ranges().stream().anyMatch(it -> it.last() > before && it.after() < last);
+    long last = Math.min(stream.lackingThrough(before + 1), lastOrdinal);
+    boolean isLost = !lost().plus(cut()).within(Ranges.of(before, last)).isEmpty();
     return HistoryGaps.ofBoard(seq + 1, jumps.seqOf(last), oldestSeq(), isLost);
   }
 
@@ -463,6 +497,16 @@ public final class EditHistory {
   /** Returns whether none of these edits is missing, as far as a survey has shown. */
   public boolean lacksNoneOf(Ranges ordinals) {
     return stream.isChecked() && isSettled() && stream.missing().within(ordinals).isEmpty();
+  }
+
+  /** Returns whether some of these edits are no longer wanted here, and have not expired. */
+  public boolean hasGivenUpAnyOf(Ranges ordinals) {
+    return !Ranges.of(stream.expiredThrough(), stream.floor()).within(ordinals).isEmpty();
+  }
+
+  /** Returns the ordinals that this replica has cut for room. Its peers may have them. */
+  public Ranges cut() {
+    return stream.cut();
   }
 
   /** Returns the missing ordinals that every other member has said that it lacks too. */
@@ -533,11 +577,6 @@ public final class EditHistory {
     stream.supply(entries);
   }
 
-  /** Returns the {@link #lost} ordinals that no member has discarded for their age or for room. */
-  public Ranges gaps() {
-    return lost().minus(Ranges.of(0, discardedElsewhere));
-  }
-
   /** Stops keeping, and asking for, the edits up to this ordinal. */
   public void discardThrough(long ordinal) {
     stream.raiseFloor(ordinal);
@@ -555,13 +594,12 @@ public final class EditHistory {
 
   /**
    * Stops waiting for ordinals that no member has. They are no loss if the history would begin with
-   * them, and a member has discarded them for their age or for room.
+   * them, and a member's history begins after them.
    */
-  public void onLackingEverywhere(long after, long last, boolean isDiscarded) {
-    if (isDiscarded && beginsAfter(after)) {
+  public void onLackingEverywhere(long after, long last, boolean isGone) {
+    if (isGone && beginsAfter(after)) {
       discardThrough(last);
     } else {
-      discardedElsewhere = Math.max(discardedElsewhere, isDiscarded ? last : 0);
       stream.markLost(Ranges.of(after, last));
     }
   }
@@ -609,6 +647,9 @@ public final class EditHistory {
           List<Entry> sound =
               page.entries().stream().filter(it -> it.ordinal() <= lastUnrefuted).toList();
           stream.supply(sound);
+          if (sound.isEmpty()) {
+            stream.onNotStored(Ranges.of(after, last));
+          }
           done.accept(sound.isEmpty() ? Outcome.MISSING : Outcome.FOUND);
         },
         () -> done.accept(Outcome.UNREADABLE));

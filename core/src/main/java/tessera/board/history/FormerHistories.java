@@ -104,7 +104,11 @@ final class FormerHistories {
 
   /** Returns the edits that a {@linkplain #frozenAt frozen} replica may take from them. */
   Ranges spared() {
-    return all.stream().map(it -> it.usableIn(0)).reduce(Ranges.NONE, Ranges::plus);
+    return usableIn(0);
+  }
+
+  Ranges usableIn(int era) {
+    return all.stream().map(it -> it.usableIn(era)).reduce(Ranges.NONE, Ranges::plus);
   }
 
   boolean areAll(Predicate<ArchiveStream> test) {

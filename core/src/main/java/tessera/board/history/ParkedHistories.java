@@ -69,7 +69,7 @@ public final class ParkedHistories {
     review(group);
     ParkedHistory history = parked.get(group);
     if (history == null) {
-      answer.accept(new Answer.Lacking(Long.MAX_VALUE, false));
+      answer.accept(new Answer.Lacking(Long.MAX_VALUE, Answer.Lacking.Why.MISSING));
     } else {
       history.lend(wish, answer);
     }

@@ -90,12 +90,17 @@ public final class ParkedHistory {
   /** Takes a stream that a start has found without a replica. */
   static ParkedHistory recover(ArchiveStream stream, FormerHistories former, boolean hasLeft) {
     long trusted = lastTrustedIn(stream);
-    if (stream.note().length == 0 || !stream.missing().contains(EditHistory.OPEN_END)) {
+    if (!isInherited(stream)) {
       stream.setNote(Label.unknown(stream).toBytes());
     }
     stream.endAt(trusted); // Surveys look for no edits until they know the end.
     stream.want(Ranges.of(trusted, EditHistory.OPEN_END));
     return new ParkedHistory(stream, former, hasLeft);
+  }
+
+  /** Whether a replica has taken this stream over, and has not had a state since. */
+  static boolean isInherited(ArchiveStream stream) {
+    return stream.note().length > 0 && stream.missing().contains(EditHistory.OPEN_END);
   }
 
   static long lastTrustedIn(ArchiveStream stream) {
@@ -134,7 +139,8 @@ public final class ParkedHistory {
     } else {
       long end = after + wish.last() - wish.after();
       answer.accept(
-          new Answer.Lacking(found.isEmpty() ? end : found.ranges().get(0).after(), false));
+          new Answer.Lacking(
+              found.isEmpty() ? end : found.ranges().get(0).after(), Answer.Lacking.Why.MISSING));
     }
   }
 

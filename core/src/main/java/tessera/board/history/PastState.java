@@ -218,7 +218,7 @@ public final class PastState {
   }
 
   private long unbasedThrough() {
-    return Math.max(history.stream().first() - 1, history.schedule().unbasedThrough());
+    return Math.max(history.stream().first() - 1, history.schedule().searchedThrough());
   }
 
   /**
@@ -234,7 +234,7 @@ public final class PastState {
         ArchivedEdit::hasBase,
         entry -> {
           if (after == unbasedThrough() && after < end && history.stream().lost().isEmpty()) {
-            history.schedule().onUnbasedThrough(entry == null ? end : entry.ordinal() - 1);
+            history.schedule().onSearchedThrough(entry == null ? end : entry.ordinal() - 1);
           }
           if (entry == null && end < last) {
             oldestSeqAfter(end, found);

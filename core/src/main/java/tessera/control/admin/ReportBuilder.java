@@ -52,7 +52,11 @@ final class ReportBuilder {
             .toList();
     Report.Findings findings = analysis.findings();
     List<Report.Copying> copying = StopCheck.copiesUnderWay(directory, findings);
-    Set<String> copied = copying.stream().map(Report.Copying::board).collect(toSet());
+    Set<String> copied =
+        copying.stream()
+            .filter(Report.Copying::needsWait)
+            .map(Report.Copying::board)
+            .collect(toSet());
     List<BoardEntry> moving =
         directory.boards().stream()
             .filter(board -> !board.target().isEmpty() || copied.contains(board.name()))
@@ -113,12 +117,11 @@ final class ReportBuilder {
             .map(Report.Vitals::server)
             .distinct()
             .toList(),
-        copying.stream().limit(MAX_CHANGES_SHOWN).toList(),
-        findings.replicas().stream()
-            .flatMap(replica -> Stream.ofNullable(replica.lostHistory()).flatMap(List::stream))
-            .distinct()
+        copying.stream()
+            .sorted(Comparator.comparing(it -> !it.needsWait()))
             .limit(MAX_CHANGES_SHOWN)
             .toList(),
+        LostHistory.of(directory, findings).limit(MAX_CHANGES_SHOWN).toList(),
         slow.servers(),
         slow.boardsHeldUp(directory).limit(MAX_CHANGES_SHOWN).toList(),
         directory.awaitedServers().isEmpty() ? null : directory.awaitedServers(),

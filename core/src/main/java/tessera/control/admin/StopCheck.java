@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import tessera.control.survey.FleetSurvey;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.FleetPosition;
+import tessera.group.api.Holding;
 
 /**
  * Judges whether servers can be spared: for a while, as in {@code ok-to-stop}, or for good, as at
@@ -36,6 +38,11 @@ final class StopCheck {
   private final Set<ServerId> current;
   private final Set<Replica> unfit;
   private final Set<Replica> copying;
+  private final Set<Integer> gapped = new HashSet<>();
+
+  /** The groups whose history one of the stopping servers has, without a replica. */
+  private final Set<Integer> parked = new HashSet<>();
+
   private final Map<Replica, Integer> unheardBy = new HashMap<>();
   private final Map<Integer, Report.Replica> latestMembers = new HashMap<>();
   private final Map<ServerId, Report.Vitals> vitals = new HashMap<>();
@@ -66,6 +73,9 @@ final class StopCheck {
       if (replica.isWorking()) {
         latestMembers.merge(replica.group(), replica, (a, b) -> a.epoch() >= b.epoch() ? a : b);
       }
+      if (replica.lostHistory() != null && !replica.lostHistory().isEmpty()) {
+        gapped.add(replica.group());
+      }
       if (replica.isWorking() && replica.unheard() != null) {
         replica
             .unheard()
@@ -73,6 +83,10 @@ final class StopCheck {
       }
     }
     findings.vitals().forEach(each -> vitals.put(each.server(), each));
+    findings.vitals().stream()
+        .filter(each -> stops(each.server()))
+        .flatMap(Report.Vitals::parked)
+        .forEach(parked::add);
   }
 
   static Report.StopCheck of(
@@ -142,9 +156,9 @@ final class StopCheck {
           roster.stream()
               .filter(it -> check.copies(it, board) || check.isUnknown(it, board))
               .toList();
-      // An absentee has the copy that a stand-in lacks.
-      if (!board.standIns().containsAll(left) && roster.size() - left.size() < board.replicas()) {
-        copies.add(new Report.Copying(board.name(), left));
+      if (!left.isEmpty() && roster.size() - left.size() < board.replicas()) {
+        Boolean areStandIns = board.standIns().containsAll(left) ? true : null;
+        copies.add(new Report.Copying(board.name(), left, areStandIns));
       }
     }
     return copies;
@@ -163,7 +177,7 @@ final class StopCheck {
             .map(FleetPosition::id)
             .collect(toSet());
     return !FleetSurvey.isTruncated(findings)
-        && copiesUnderWay(directory, findings).isEmpty()
+        && copiesUnderWay(directory, findings).stream().noneMatch(Report.Copying::needsWait)
         && directory.boards().stream()
             .map(board -> ServerId.hostsOf(board.roster().servers()))
             .allMatch(
@@ -180,21 +194,34 @@ final class StopCheck {
 
   /**
    * A board that moves may be at any roster on its way, so the smallest of them sets the limit. As
-   * many members as make a majority of that one must also have the whole history.
+   * many members as make a majority of that one must also have the whole history, even if the
+   * stopping servers have only an earlier copy of that. Such a copy may also fill a gap.
    */
   private boolean blocks(BoardEntry board) {
+    int group = board.group().number();
     long stopped = board.involved().stream().filter(this::stops).count();
-    if (stopped == 0) {
+    if (stopped == 0 && !parked.contains(group) && !isHistoryLeftWithAbsentee(board)) {
       return false;
     }
     int size = board.roster().size();
     int smallest = board.target().isEmpty() ? size : Math.min(size, board.target().size());
     List<ServerId> absent = absentFrom(board);
-    long whole =
-        board.roster().servers().stream()
-            .filter(lane -> !stops(lane) && !absent.contains(lane) && !copies(lane, board))
-            .count();
-    return stopped + absent.size() > (smallest - 1) / 2 || whole <= smallest / 2;
+    return (stopped > 0 && stopped + absent.size() > (smallest - 1) / 2)
+        || (parked.contains(group) && gapped.contains(group))
+        || !Holding.isWholeOnMajority(
+            smallest, board.roster().servers(), lane -> holdingOf(lane, board, absent));
+  }
+
+  private boolean isHistoryLeftWithAbsentee(BoardEntry board) {
+    return !board.isDirectory() && board.absentees().stream().anyMatch(this::stops);
+  }
+
+  /** Gives {@link tessera.group.api.Group#holdingOf} as the members have reported it. */
+  private Holding holdingOf(ServerId lane, BoardEntry board, List<ServerId> absent) {
+    if (copies(lane, board)) {
+      return Holding.LACKING;
+    }
+    return stops(lane) || absent.contains(lane) ? Holding.UNKNOWN : Holding.WHOLE;
   }
 
   /** The directory hears of a new roster late, and would count a copy that has been dropped. */

@@ -22,13 +22,15 @@ import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.discovery.DirectoryForwarder;
 import tessera.group.api.GroupId;
+import tessera.group.api.Holding;
 import tessera.group.replica.ReplicaManager;
 import tessera.runtime.Clock;
 
 /**
  * Offers each parked history that this server will not take over again to the members of its board.
  * One that lacks some of those edits copies them. The history is erased once a majority of the
- * board's full size has just said that it lacks none, and is kept for as long as they do not.
+ * board's full size has just said that it has them all. Members that have cut some of them count
+ * only if every member has answered, since a silent one may want them.
  */
 public final class HistoryOffers implements ParkedHistories.Groups, DirectoryMirror.Listener {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(500);
@@ -158,9 +160,22 @@ public final class HistoryOffers implements ParkedHistories.Groups, DirectoryMir
 
   private void conclude(BoardEntry asked, ParkedHistory history, List<Answer> answers) {
     BoardEntry board = mirror.directory().boardOf(asked.group());
-    long holders = answers.stream().filter(Answer.Reached.class::isInstance).count();
-    if (board != null && !isExpectedBack(board) && holders > board.replicas() / 2) {
+    if (board != null && !isExpectedBack(board) && isNeedless(board, answers)) {
       parked.release(board.group(), history);
     }
+  }
+
+  private static boolean isNeedless(BoardEntry board, List<Answer> answers) {
+    long content = answers.stream().filter(it -> holdingIn(it) != Holding.UNKNOWN).count();
+    return Holding.isWholeOnMajority(board.replicas(), answers, HistoryOffers::holdingIn)
+        || content >= Math.max(board.replicas(), board.roster().size());
+  }
+
+  /** See {@link HistoryCopier#onOffer}. */
+  private static Holding holdingIn(Answer answer) {
+    if (answer instanceof Answer.Reached) {
+      return Holding.WHOLE;
+    }
+    return answer instanceof Answer.Lacking ? Holding.LACKING : Holding.UNKNOWN;
   }
 }

@@ -1,6 +1,8 @@
 package tessera.control.fleet;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
@@ -9,12 +11,9 @@ import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.group.api.Group;
+import tessera.group.api.Holding;
 
-/**
- * Tells this server's histories what the directory wants of them. A stand-in copies none while a
- * majority has it, and an absentee keeps its own. So an outage adds little to the survivors' disks,
- * where it would push out older edits, and leaves the history with the copies that it had.
- */
+/** Tells this server's histories what the directory says about the servers that have them. */
 public final class HistoryPlan implements HistoryCopier.Plan {
   private final ServerId self;
   private final DirectoryMirror mirror;
@@ -46,15 +45,20 @@ public final class HistoryPlan implements HistoryCopier.Plan {
   }
 
   @Override
-  public List<ServerId> absenteesOf(Group group) {
+  public Optional<List<ServerId>> absenteesOf(Group group) {
     BoardEntry board = mirror.directory().boardOf(group.id());
-    return board == null || board.regulars() == null
-        ? List.of()
-        : board.regulars().stream().filter(it -> !group.roster().contains(it)).toList();
+    if (board == null || board.roster().epoch() < group.roster().epoch()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Stream.ofNullable(board.regulars())
+            .flatMap(List::stream)
+            .filter(it -> !group.roster().contains(it))
+            .toList());
   }
 
   @Override
-  public boolean mayPutOff(Group group) {
+  public boolean isSpareCopy(Group group) {
     BoardEntry board = mirror.directory().boardOf(group.id());
     if (board == null || !board.standIns().contains(self)) {
       return false;
@@ -63,12 +67,8 @@ public final class HistoryPlan implements HistoryCopier.Plan {
     boolean holdsUpLeaver =
         board.leavers().stream()
             .anyMatch(it -> !it.equals(self) && !board.isRegular(it) && isUp(it));
-    List<ServerId> incomplete = group.holdersOfLeavers();
-    long whole =
-        group.roster().servers().stream()
-            .filter(it -> !it.equals(self) && isUp(it) && !incomplete.contains(it))
-            .count();
-    return !holdsUpLeaver && whole > board.replicas() / 2;
+    return !holdsUpLeaver
+        && Holding.isWholeOnMajority(board.replicas(), group.roster().servers(), group::holdingOf);
   }
 
   @Override

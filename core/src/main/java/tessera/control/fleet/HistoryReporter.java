@@ -15,6 +15,8 @@ import tessera.directory.DirectoryMirror;
 import tessera.discovery.DirectoryClient;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.Holding;
+import tessera.group.api.Roster;
 import tessera.runtime.Clock;
 
 /**
@@ -92,11 +94,7 @@ public final class HistoryReporter implements DirectoryMirror.Listener {
   }
 
   private static boolean hasWholeMajority(Group group) {
-    List<ServerId> incomplete = group.holdersOfLeavers();
-    List<ServerId> away = group.waitingFor();
-    return group.roster().servers().stream()
-            .filter(it -> group.isWorkingAt(it) && !away.contains(it) && !incomplete.contains(it))
-            .count()
-        >= group.roster().majority();
+    Roster roster = group.roster();
+    return Holding.isWholeOnMajority(roster.size(), roster.servers(), group::holdingOf);
   }
 }

@@ -25,6 +25,7 @@ import tessera.directory.FleetPosition;
 import tessera.discovery.DirectoryClient;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.Holding;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 import tessera.routing.MonitoredServers;
@@ -314,7 +315,7 @@ public final class RosterReconciler implements DirectoryMirror.Listener {
         next != null
             && group.roster().servers().stream()
                 .anyMatch(it -> !next.contains(it) && !away.contains(it))
-            && group.holdersOfLeavers().stream()
+            && group.serversThatAre(Holding.LACKING).stream()
                 .anyMatch(
                     it ->
                         next.contains(it)

@@ -34,6 +34,10 @@ final class LossPlan {
   private static final String EARLIER_ERA =
       " Only frozen copies are left of %s, so all edits since an earlier accepted loss are lost too.";
 
+  private static final String PARTIAL_HISTORY =
+      " No survivor of %s has the whole history. The edits that all of them lack leave it, unless"
+          + " another server returns with them.";
+
   private static final String UNSAFE_VERSIONS =
       " has an app that reads seq and is no VersionedState, so a version from a lost edit could"
           + " match another edit's: add --unsafe-versions if its edits test no versions, or to take"
@@ -68,6 +72,7 @@ final class LossPlan {
   private final List<BoardEntry> boards = new ArrayList<>();
   private final List<IssueEras.Issue> issues = new ArrayList<>();
   private final List<String> fromFrozenCopies = new ArrayList<>();
+  private final List<String> withPartialHistory = new ArrayList<>();
   private final List<UnsureEdits> unsure = new ArrayList<>();
   private final List<String> withoutLists = new ArrayList<>();
   private final List<String> obstacles = new ArrayList<>();
@@ -121,6 +126,9 @@ final class LossPlan {
   /** Returns what the operator must know beyond the usual warning. */
   String notes() {
     return (fromFrozenCopies.isEmpty() ? "" : EARLIER_ERA.formatted(inBrief(fromFrozenCopies)))
+        + (withPartialHistory.isEmpty()
+            ? ""
+            : PARTIAL_HISTORY.formatted(inBrief(withPartialHistory)))
         + (obstacles.isEmpty()
             ? ""
             : " Left out are " + obstacles.size() + " boards; " + obstacles.get(0) + ".")
@@ -196,6 +204,10 @@ final class LossPlan {
     }
     if (!isListed) {
       withoutLists.add(board.name());
+    }
+    if (sources.stream()
+        .allMatch(it -> it.copying() != null && it.copying().contains(it.server()))) {
+      withPartialHistory.add(board.name());
     }
     boards.add(board);
     issues.add(issue);

@@ -3,6 +3,7 @@ package tessera.control.survey;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -32,6 +33,7 @@ import tessera.directory.DirectoryMirror;
 import tessera.directory.LocalAssignments;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.Holding;
 import tessera.group.api.Roster;
 import tessera.group.replica.ReplicaManager;
 import tessera.liveness.FailureDetector;
@@ -46,6 +48,8 @@ public final class LocalStatusReporter {
   private static final Roster NO_ROSTER = new Roster(List.of());
   private static final long VOUCH_NANOS = MILLISECONDS.toNanos(500);
   private static final long VOUCH_AGAIN_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final int MAX_CUTS = 32;
 
   private final ServerId self;
   private final LocalAssignments assignments;
@@ -116,8 +120,20 @@ public final class LocalStatusReporter {
             isClosed(),
             boards.lacksRoom() ? List.of(self) : null,
             liveness.holdsOthersUp() ? List.of(new Report.SlowLane(self, tokens)) : null,
-            liveness.vitals(self).busyPercent());
+            liveness.vitals(self).busyPercent(),
+            boards.historyPercent(),
+            subjects.isEmpty() ? histories() : null);
     return new Report.Findings(List.of(vitals), replicas);
+  }
+
+  private Report.Histories histories() {
+    return new Report.Histories(
+        boards.all().stream()
+            .flatMap(HistoryCopier::cutsOf)
+            .sorted(Comparator.comparing(Report.Gap::board))
+            .limit(MAX_CUTS)
+            .toList(),
+        boards.parkedHistories().groups().stream().map(GroupId::number).toList());
   }
 
   private boolean isClosed() {
@@ -152,7 +168,7 @@ public final class LocalStatusReporter {
         || board.isInDoubt()
         || isUnrecorded(board)
         || !board.room().tooSmall().isEmpty()
-        || !board.group().holdersOfLeavers().isEmpty()
+        || !board.group().serversThatAre(Holding.LACKING).isEmpty()
         || !board.group().unheard().isEmpty()
         || !HistoryCopier.gapsOf(board).isEmpty();
   }
@@ -297,7 +313,7 @@ public final class LocalStatusReporter {
         isWorking(board) ? List.of() : group.supplanted(),
         board.doubts(),
         group.logEra(),
-        group.holdersOfLeavers(),
+        group.serversThatAre(Holding.LACKING),
         group.unheard(),
         HistoryCopier.gapsOf(board),
         board.room().tooSmall(),

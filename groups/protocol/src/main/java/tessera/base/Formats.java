@@ -34,6 +34,12 @@ public final class Formats {
   /** The directory records the era in which a deleted board was sealed. */
   public static final int SEALED_ERAS = 12;
 
+  /**
+   * A resize keeps a board's absentees, a history records what it has cut, and a replica tells a
+   * copier of the edits that it may yet take back from its own disk.
+   */
+  public static final int WHOLE_HISTORIES = 14;
+
   /** A frozen replica is duplicated like a kept copy, and keeps its name when it is set aside. */
   public static final int DUPLICATED_FROZEN = 13;
 

@@ -140,6 +140,14 @@ public interface Liveness {
     return 0;
   }
 
+  /** Has the heartbeats say whether the application's own files have filled their room. */
+  default void announceFullStore(boolean isFull) {}
+
+  /** Returns what a neighbour last announced, or false if it has not been heard or is gone. */
+  default boolean hasFullStore(ServerId server) {
+    return false;
+  }
+
   /** Returns false if the server last reported that its disk is full. */
   boolean hasRoom(ServerId server);
 

@@ -74,7 +74,8 @@ final class TroubleReport {
     if (having(Report.Trouble.NO_ROOM).findAny().isPresent()) {
       out.println(
           "A server without room has lost nothing. Its log says why it cannot write: free its disk,"
-              + " its quota or its inodes.");
+              + " its quota or its inodes. If the history has filled it, lower a retention or purge a"
+              + " board.");
     }
     if (troubles.stream().anyMatch(it -> it.path("board").asString().equals(DirectoryApp.NAME))) {
       out.println(

@@ -35,7 +35,8 @@ public final class ArchiveDisk {
   /**
    * Holds the files of all lanes open from now on, since the logs may take long to recover.
    *
-   * @param share the part of the file system's size that all archives together may have
+   * @param share the part of the file system's size to which all archives together are cut, or 0 if
+   *     they never are
    * @param copyBytesPerSecond how fast all of them together may fetch history from other servers
    */
   public ArchiveDisk(Path data, double share, long copyBytesPerSecond, int lanes) {

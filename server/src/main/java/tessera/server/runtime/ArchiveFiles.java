@@ -28,7 +28,7 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
   /**
    * Starts the threads. The folder is made with its first file.
    *
-   * @param share the part of the disk that all archives on it may take
+   * @param share the part of the disk to which all archives on it are cut, or 0 for none
    */
   ArchiveFiles(Path folder, GuardedFolder files, double share, Executor protocolThread) {
     this.files = files;
@@ -91,7 +91,8 @@ final class ArchiveFiles implements ArchiveFolder, AutoCloseable {
     if (totalBytes == 0) {
       throw new IOException("the size of the disk of " + parent + " is unknown");
     }
-    return new Space((long) (share * totalBytes), freeBytes, totalBytes);
+    return new Space(
+        share == 0 ? Space.NO_SHARE : (long) (share * totalBytes), freeBytes, totalBytes);
   }
 
   @Override

@@ -68,7 +68,8 @@ public final class RoutingTarget implements Target {
         Stream.of(
             new Answer.Confirmed(Map.of("b", 1L)),
             new Answer.Edits(List.of(edit)),
-            new Answer.Lacking(40, true),
+            new Answer.Lacking(40, Answer.Lacking.Why.GONE),
+            new Answer.Lacking(40, Answer.Lacking.Why.UNCONFIRMED),
             new Answer.PackedEdits(0, 1, new byte[8]),
             new Answer.Cut(List.of(snapshot)),
             new Report.Boards(List.of(entry)),

@@ -124,8 +124,11 @@ final class RestoredHistoryTest {
       cutHistory(server, server.equals(fleet.serverIds().get(roomy)) ? 80 : 30);
     }
 
-    assertThat(restore(backUp(UnaryOperator.identity()), false).withoutHistory()).isZero();
+    assertThat(restore(backUp(UnaryOperator.identity()), false).withoutHistory())
+        .as("the edits that all have cut are lost")
+        .isOne();
 
+    assertThat(leftOut).isEmpty();
     assertThat(historyAfter(EDITS / 2)).hasSize(EDITS / 2);
   }
 

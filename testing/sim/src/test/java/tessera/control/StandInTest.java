@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedDisk;
 
 /** Tests how boards without a member to spare take stand-ins, and give them up again. */
 class StandInTest extends FleetScenario {
@@ -94,10 +96,10 @@ class StandInTest extends FleetScenario {
     fleet.runFor(HALF_A_MINUTE);
     ServerId standIn = entry().standIns().get(0).host();
     assertThat(status(A).copying()).isEmpty();
+    assertThat(archivedOn(standIn)).isGreaterThanOrEqualTo(EDITS);
     assertHistoryVia(standIn);
     assertThat(ask(new PastRequest.Reach(board.name()), standIn))
         .hasFieldOrPropertyWithValue("oldestStateSeq", 0L);
-    assertThat(archivedOn(standIn)).isLessThan(EDITS / 2);
 
     // The history also outlives a restart between the erasure of its replica and the return.
     fleet.restart(absentee);
@@ -107,9 +109,40 @@ class StandInTest extends FleetScenario {
     awaitHomes();
 
     assertThat(archivedOn(absentee)).isLessThan(EDITS / 2);
-    assertThat(archivedOn(standIn)).isLessThan(EDITS / 2);
     fleet.crash(board.roster().stream().filter(it -> !it.equals(absentee)).findAny().orElseThrow());
     assertHistoryVia(absentee);
+  }
+
+  @Test
+  void anAbsenteeWithTheLastHistoryMayNotBeStopped() {
+    ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
+
+    assertThat(ask(new Command.CheckStop(List.of(absentee)), A))
+        .hasFieldOrPropertyWithValue("okToStop", false);
+  }
+
+  @Test
+  void anAbsenteeMayBeStoppedWhileTheMembersHaveTheHistory() {
+    ServerId absentee = takeAStandIn(unused -> {});
+
+    assertThat(ask(new Command.CheckStop(List.of(absentee)), A))
+        .hasFieldOrPropertyWithValue("okToStop", true);
+  }
+
+  @Test
+  void aResizeKeepsAnAbsenteeWhoseHistoryIsTheLastUnnoticed() {
+    ServerId absentee = takeAStandIn(unused -> {});
+    loseHistoryFiles();
+
+    order(new Command.Resize("b0", 4), A);
+    await(() -> entry().roster().size() == 4);
+    fleet.runFor(Duration.ofMinutes(1));
+
+    assertThat(ask(new Command.Resize("b0", 3), A)).isInstanceOf(Answer.Refused.class);
+    assertThat(status(A).lostHistory()).isEmpty();
+    fleet.restart(absentee);
+    await(() -> entry().regulars() == null);
+    assertHistoryVia(A);
   }
 
   @Test
@@ -403,17 +436,32 @@ class StandInTest extends FleetScenario {
     fleet.crash(absentee);
     fleet.runFor(HALF_A_MINUTE);
 
-    for (ServerId holder : homes.get(0)) {
-      if (!holder.equals(absentee)) {
-        fleet.crash(holder);
-        for (var disk : fleet.server(holder).folder().disks()) {
-          disk.archive().names().forEach(disk.archive()::remove);
-        }
-        fleet.restart(holder);
-      }
-    }
+    loseHistoryFiles();
+    fleet.restart(board.roster().toArray(ServerId[]::new));
     fleet.runFor(HALF_A_MINUTE);
     assertThat(status(A).copying()).isNotEmpty();
+    return absentee;
+  }
+
+  private void loseHistoryFiles() {
+    for (ServerId holder : boards.get(0).roster()) {
+      for (var disk : fleet.server(holder).folder().disks()) {
+        disk.archive().names().forEach(disk.archive()::remove);
+      }
+    }
+  }
+
+  /** Returns the absentee. */
+  private ServerId takeAStandIn(Consumer<SimulatedDisk> onSpareDisks) {
+    beginWith(5, layout(6).withSmallSettings(), 3);
+    ServerId absentee = memberOtherThan(A);
+    edit(boards.get(0), EDITS);
+    fleet.servers().stream()
+        .filter(it -> !boards.get(0).isOn(it.id()))
+        .forEach(it -> it.folder().disks().forEach(onSpareDisks));
+    fleet.runFor(Duration.ofMinutes(2));
+    fleet.crash(absentee);
+    fleet.runFor(HALF_A_MINUTE);
     return absentee;
   }
 

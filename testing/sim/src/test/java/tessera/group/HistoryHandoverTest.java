@@ -78,7 +78,7 @@ final class HistoryHandoverTest extends HistoryScenario {
   }
 
   @Test
-  void aCopyDoesNotWaitForADeadMemberOverEditsThatTheOthersHaveCut() {
+  void aCopyWaitsForADeadMemberOverEditsThatTheOthersHaveCutUntilItIsRemoved() {
     beginWithALongHistory();
     for (var server : List.of(D, E, F)) {
       var folder = fleet.server(server).disk().archive();
@@ -92,12 +92,18 @@ final class HistoryHandoverTest extends HistoryScenario {
     fleet.runFor(ofMinutes(2));
 
     assertThat(board.roster()).hasSizeGreaterThan(3);
-    assertThat(status().copying()).isEmpty();
+    assertThat(status().copying()).isNotEmpty();
     assertThat(status().lostHistory()).isEmpty();
+
+    fleet.order(new Command.Remove(F), A, 3);
+    fleet.runFor(ofMinutes(1));
+
+    assertThat(status().copying()).isEmpty();
+    assertThat(status().lostHistory()).isNotEmpty().allMatch(gap -> gap.firstSeq() == 1);
   }
 
   @Test
-  void editsThatThePeersCutWhileAServerWasDownAreNoLoss() {
+  void editsThatThePeersCutWhileAServerWasDownAreLost() {
     beginWithALongHistory();
     fleet.crash(F);
     makeHistory();
@@ -110,8 +116,7 @@ final class HistoryHandoverTest extends HistoryScenario {
     fleet.restart(F);
     fleet.runUntil(() -> fleet.server(F).isReady());
 
-    assertThat(status().lostHistory()).isEmpty();
-    assertThat(fleet.server(F).metric("history_edits_lost_total")).isZero();
+    assertThat(status().lostHistory()).extracting(Report.Gap::firstSeq).containsExactly(EDITS + 1L);
     assertThat(editsOn(F)).as("it keeps its own older edits").isPositive();
   }
 

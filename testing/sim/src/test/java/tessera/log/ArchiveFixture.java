@@ -45,6 +45,7 @@ final class ArchiveFixture {
     this.room = room;
     rig = new LogFixture(seed, LogSettings.small());
     folder = rig.disk.archive();
+    folder.allow(1L << 60); // That is a share of half of the disk.
     owners = IntStream.range(0, streams).mapToObj(Owner::new).toList();
     rig.restart();
     open();

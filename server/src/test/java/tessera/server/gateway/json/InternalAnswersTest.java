@@ -16,7 +16,7 @@ final class InternalAnswersTest {
             new Answer.Voted(1),
             new Answer.Batch(List.of()),
             new Answer.PackedEdits(0, 1, new byte[0]),
-            new Answer.Lacking(1, false));
+            new Answer.Lacking(1, Answer.Lacking.Why.MISSING));
 
     assertThat(internal).map(answer -> ResponseJson.status(answer).code()).containsOnly(504);
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
+import tessera.group.api.Holding;
 import tessera.sim.check.Observer;
 import tessera.sim.check.ReplicaId;
 import tessera.sim.fleet.SimulatedFleet;
@@ -88,7 +89,7 @@ final class InterruptedCopies implements Observer {
             .replica(copy.replica.group())
             .map(ObservedReplica::group)
             .orElse(null);
-    if (group == null || !group.holdersOfLeavers().contains(server)) {
+    if (group == null || group.holdingOf(server) != Holding.LACKING) {
       return true;
     }
     if (fleet.world().nanos() > copy.dueNanos()) {

@@ -31,7 +31,7 @@ public final class SimulatedArchive {
 
   private final LongSupplier freeBytes;
   private final LongSupplier totalBytes;
-  private long allowedBytes = Long.MAX_VALUE;
+  private long allowedBytes = ArchiveFolder.Space.NO_SHARE;
   private long usedBytes;
   private boolean reportsNoFreeSpace;
   private long changesBeforePowerLoss = Long.MAX_VALUE;
@@ -54,7 +54,7 @@ public final class SimulatedArchive {
     return usedBytes;
   }
 
-  /** Sets the archive's share, which is otherwise half of the disk. */
+  /** Gives the archive a share of at most half of the disk. It otherwise has none. */
   public void allow(long bytes) {
     allowedBytes = bytes;
   }
@@ -196,7 +196,7 @@ public final class SimulatedArchive {
       public Space space() {
         long total = totalBytes.getAsLong();
         return new Space(
-            Math.min(allowedBytes, total / 2),
+            allowedBytes == Space.NO_SHARE ? allowedBytes : Math.min(allowedBytes, total / 2),
             reportsNoFreeSpace ? 0 : freeBytes.getAsLong(),
             total);
       }

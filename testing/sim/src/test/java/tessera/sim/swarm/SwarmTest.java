@@ -37,6 +37,16 @@ final class SwarmTest {
   }
 
   @Test
+  void theLastCopyOfAHistoryIsKept() throws InterruptedException, ExecutionException {
+    var runner = new SeedRunner(3, failed -> {});
+    long first = SeedRun.FIRST_WITH_LAST_HISTORIES;
+
+    runner.run(first, first + SEEDS / 100, Runtime.getRuntime().availableProcessors());
+
+    assertThat(runner.failures()).extracting(SeedRun::report).isEmpty();
+  }
+
+  @Test
   void rivalSidesBecomeOneAndEveryConfirmedEditStaysReadable()
       throws InterruptedException, ExecutionException {
     var runner = new SeedRunner(3, failed -> {});
