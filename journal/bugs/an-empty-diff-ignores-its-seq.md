@@ -12,7 +12,7 @@ An empty diff sent nothing, so nothing checked its `ifSeq`. The command's JSON r
 
 ## Fix
 
-Both compare with the present state. Steps go on to their end, and the command then fails unless their `seq`s were consecutive. Equal names are an error, and so is a number of milliseconds before 1974.
+Both compare with the present state. Steps go on to their end, and the command then fails unless their `seq`s were consecutive. Equal names are an error, and so is a time of ten digits, in any request.
 
 ## Test
 

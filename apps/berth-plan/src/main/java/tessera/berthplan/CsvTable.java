@@ -3,7 +3,6 @@ package tessera.berthplan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,39 +18,80 @@ import tessera.app.BadInputException;
  * under a title, and with empty rows and columns.
  */
 final class CsvTable {
-  /**
-   * A row under the headings.
-   *
-   * @param number the one that a spreadsheet shows
-   * @param cells by the names of {@link CsvCells#COLUMNS}
-   * @param fields the other cells, by their fields' names
-   */
-  record Row(long number, Map<String, String> cells, Map<String, String> fields) {
-    String cell(String column) {
-      return cells.getOrDefault(column, "");
+  /** A row that is meant as a call. Its cells still have their {@link CsvEscapes}. */
+  final class Row {
+    private final long number;
+    private final List<String> cells;
+
+    private Row(long number, List<String> cells) {
+      this.number = number;
+      this.cells = cells;
+    }
+
+    /** Returns the one that a spreadsheet shows. */
+    long number() {
+      return number;
+    }
+
+    List<String> cells() {
+      return cells;
+    }
+
+    String cell(String name) {
+      return cell(columnOf(name));
+    }
+
+    String cell(int column) {
+      return column >= 0 && column < cells.size() ? cells.get(column) : "";
     }
   }
 
   private static final String SEPARATORS = ",;\t|";
   private static final List<String> NEEDED = List.of("id", "berth", "start", "end");
-  private static final int MAX_ROWS_ABOVE_HEADINGS = 50;
+
+  /** Sorting a table may put its headings anywhere among the calls. */
+  private static final int MAX_ROWS_ABOVE_HEADINGS = 2 * Limits.MAX_CALLS;
 
   /** The library keeps a row's cells together, so a row of millions is not let in. */
   private static final int MAX_SEPARATORS_IN_A_LINE = 1 << 18;
 
-  private final List<String> headings;
-  private final int[] columns;
+  private final String text;
+  private final Headings headings;
+  private final KnownNames ids;
+  private final Map<String, Integer> columns = new HashMap<>();
+  private final Map<Integer, String> otherHeadings = new TreeMap<>();
 
-  private CsvTable(long row, List<String> headings) {
+  private CsvTable(String text, Headings headings, KnownNames ids) {
+    this.text = text;
     this.headings = headings;
-    this.columns = headings.stream().mapToInt(CsvCells::columnOf).toArray();
-    var seen = new HashSet<String>();
-    for (int i = 0; i < headings.size(); i++) {
-      String name = columns[i] >= 0 ? "#" + columns[i] : ":" + CsvCells.fieldOf(headings.get(i));
-      if (!isBlank(headings.get(i)) && !seen.add(name)) {
-        throw error(row, "the column " + quoted(headings.get(i)) + " is there twice");
+    this.ids = ids;
+    for (int i = 0; i < headings.cells.size(); i++) {
+      String heading = headings.cells.get(i);
+      int column = CsvCells.columnOf(heading);
+      if (column >= 0 && columns.put(CsvCells.COLUMNS.get(column), i) != null) {
+        throw error(headings.row, "the column " + quoted(heading) + " is there twice");
+      } else if (column < 0 && !isBlank(heading)) {
+        otherHeadings.put(i, heading);
       }
     }
+  }
+
+  long headingsRow() {
+    return headings.row;
+  }
+
+  /** Returns the place of one of the {@link CsvCells#COLUMNS}, or -1. */
+  int columnOf(String name) {
+    return columns.getOrDefault(name, -1);
+  }
+
+  boolean has(String name) {
+    return columns.containsKey(name);
+  }
+
+  /** Returns the headings that are none of those, by their places. */
+  Map<Integer, String> otherHeadings() {
+    return otherHeadings;
   }
 
   static BadInputException error(long row, String cause) {
@@ -63,7 +103,7 @@ final class CsvTable {
     return "'" + cell.substring(0, end) + (end < cell.length() ? "...'" : "'");
   }
 
-  static void read(String csv, Consumer<Row> rows) {
+  static CsvTable of(String csv, KnownNames ids) {
     String text = csv.startsWith("\uFEFF") ? csv.substring(1) : csv;
     requireShortLines(text);
     Headings best = Headings.NONE;
@@ -78,19 +118,31 @@ final class CsvTable {
               + "; the columns are "
               + String.join(",", CsvCells.COLUMNS));
     }
-    long first = best.row;
-    var table = new CsvTable(first, best.cells);
+    return new CsvTable(text, best, ids);
+  }
+
+  void forEachRow(Consumer<Row> action) {
     parse(
         text,
-        best.separator,
-        (row, cells) -> {
-          if (row > first
-              && !cells.stream().allMatch(CsvTable::isBlank)
-              && !cells.equals(table.headings)) {
-            rows.accept(table.rowOf(row, cells));
+        headings.separator,
+        (number, cells) -> {
+          var row = new Row(number, cells);
+          if (!cells.stream().allMatch(CsvTable::isBlank)
+              && !cells.equals(headings.cells)
+              && (number > headings.row || !isTitle(row))) {
+            requireHeadingsFor(row);
+            action.accept(row);
           }
           return true;
         });
+  }
+
+  private boolean isTitle(Row row) {
+    boolean hasTime =
+        CsvTimes.looksLikeOne(row.cell("start")) || CsvTimes.looksLikeOne(row.cell("end"));
+    long filled = NEEDED.stream().filter(name -> !isBlank(row.cell(name))).count();
+    boolean isKnown = ids.exactly(row.cell("id")) != null;
+    return filled < NEEDED.size() && !((hasTime || isKnown) && filled > 1);
   }
 
   private static void requireShortLines(String text) {
@@ -140,7 +192,7 @@ final class CsvTable {
     long row = 0;
     try (CSVParser parser = CSVParser.parse(text, format)) {
       for (CSVRecord cells : parser) {
-        if (!reader.test(++row, cells.stream().map(CsvCells::unescaped).toList())) {
+        if (!reader.test(++row, cells.toList())) {
           return;
         }
       }
@@ -155,23 +207,16 @@ final class CsvTable {
     return CsvCells.stripped(cell).isEmpty();
   }
 
-  private Row rowOf(long number, List<String> cells) {
-    var row = new Row(number, new HashMap<>(), new TreeMap<>());
-    for (int i = 0; i < cells.size(); i++) {
-      String cell = cells.get(i);
-      if (i >= headings.size() || isBlank(headings.get(i))) {
-        if (!isBlank(cell)) {
-          throw error(
-              number,
-              quoted(cell)
-                  + " is in a column without a heading; put a cell that has the separator in quotation marks");
-        }
-      } else if (columns[i] >= 0) {
-        row.cells.put(CsvCells.COLUMNS.get(columns[i]), cell);
-      } else if (!cell.isEmpty()) {
-        row.fields.put(CsvCells.fieldOf(headings.get(i)), cell);
+  private void requireHeadingsFor(Row row) {
+    String advice = "; put a cell that has the separator in quotation marks";
+    for (int i = 0; i < row.cells.size(); i++) {
+      boolean hasHeading = i < headings.cells.size() && !isBlank(headings.cells.get(i));
+      if (!hasHeading && !isBlank(row.cell(i))) {
+        throw error(row.number, quoted(row.cell(i)) + " is in a column without a heading" + advice);
       }
     }
-    return row;
+    if (row.cells.size() > headings.cells.size()) {
+      throw error(row.number, "it has more cells than the row of headings" + advice);
+    }
   }
 }

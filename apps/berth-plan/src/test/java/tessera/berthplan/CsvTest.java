@@ -1,11 +1,14 @@
 package tessera.berthplan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -26,6 +29,8 @@ final class CsvTest {
       b,Petrel,B2,,2030-01-15T09:00:00+01:00,2030-01-16T00:00:00+01:00,,
       """;
 
+  private static final String STAY = "2030-01-15T08:00Z,2030-01-15T09:00Z,";
+
   private final BerthPlanApp app = new BerthPlanApp();
   private final byte[] quay = quayIn("Europe/Amsterdam");
 
@@ -41,13 +46,20 @@ final class CsvTest {
         CLEAN.replaceAll("T(\\d\\d:\\d\\d):00\\+01:00", " $1"),
         CLEAN.replace("+01:00", ".000+0100"),
         CLEAN.replace("T08:00:00+01:00", "T07:00Z"),
+        CLEAN.replace("2030-01-15T20:00:00+01:00", "1/15/2030 8:00 PM"),
+        CLEAN.replace("2030-01-15T08:00:00+01:00", "2030/01/15 08:00"),
+        CLEAN.replace("2030-01-15T08:00:00+01:00", "15.01.2030 08:00"),
+        CLEAN.replace("2030-01-15T08:00:00+01:00", "15 Jan 2030 08:00"),
+        CLEAN.replace("B1,C1", "b1,c1"),
+        CLEAN.lines().sorted().collect(joining("\n")),
         CLEAN.replace(",,\n", "\n").strip());
   }
 
   @ParameterizedTest
   @MethodSource("savedOtherwise")
   void aFileAsPeopleSaveItGivesTheSamePlan(String csv) {
-    assertThat(app.toCsv(app.withCsv(quay, csv))).isEqualTo(CLEAN.replace("\n", "\r\n"));
+    assertThat(app.toCsv(app.withCsv(quay, csv)))
+        .isEqualTo(CLEAN.replace("\n", "\r\n").replace("C1;C2", "\"C1;C2\""));
   }
 
   @ParameterizedTest
@@ -64,6 +76,12 @@ final class CsvTest {
         "2030-01-16 | 2030-02-30 | row 3: the end",
         "Late | \"Late | row 2: a cell's quotation marks",
         "Late | Late, very | row 2: '93' is in a column without a heading",
+        "00:00+01:00,, | 00:00+01:00,Late, very, | row 3: it has more cells than the row of headings",
+        "vessel | Vessel name | row 1: there is no column 'vessel'",
+        "cranes | carnes | row 1: there is no column 'cranes'",
+        "note | Notes | row 1: there is no column 'note'",
+        "2030-01-15T09:00:00+01:00 | 1894694400 | row 3: the start '1894694400' is not a date",
+        ",93 | ,1.23456789012346E+019 | row 2: the IMO '1.23456789012346E+019' is a number that",
         "C1;C2 | C1 C2 | row 2: the board has no crane 'C1 C2'; put semicolons",
         ",93 | ,9.3E+11 | row 2: the IMO '9.3E+11' is a number that a spreadsheet has shortened",
         "berth | quay | row 1: the headings lack berth",
@@ -126,6 +144,102 @@ final class CsvTest {
     for (String number : List.of("9321483", "9321483.0", "\"9,321,483\"")) {
       assertThat(app.withCsv(numbered, CLEAN.replace("IMO", "Imo").replace(",93", "," + number)))
           .isEqualTo(numbered);
+    }
+  }
+
+  /** The second of each pair is what LibreOffice 7.4 makes of the first. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "0093 | 93",
+        "12.50 | 12.5",
+        "1,200 | 1200",
+        "10000000000000000000 | 1E+019",
+        "14:00 | 02:00:00 PM",
+        "2030-01-05 14:00 | 2030-01-05 14:00:00",
+        "true | TRUE",
+        "50% | 50.00%"
+      })
+  void aRewrittenValueOrNameChangesNothingUnlessItIsMarked(String value, String saved) {
+    String table =
+        "id,berth,cranes,start,end,\"%1$s\"\n\"%1$s\",\"%1$s\",\"%1$s\"," + STAY + "\"%2$s\"";
+    byte[] named =
+        app.create("{\"berths\":[\"%s\"],\"cranes\":[\"%1$s\"]}".formatted(value).getBytes(UTF_8))
+            .toJson();
+    byte[] plan = app.withCsv(named, table.formatted(value, value));
+
+    assertThat(app.withCsv(plan, table.formatted(saved, saved))).isEqualTo(plan);
+    assertThat(new String(app.withCsv(plan, table.formatted(value, "'" + saved)), UTF_8))
+        .contains(":\"" + saved + "\"}");
+  }
+
+  @Test
+  void aDateThatASpreadsheetMayHaveMadeIsNotTakenForAChange() {
+    String csv = CLEAN.replace("Late", "3/4").replace("b,Petrel", "1/2,Petrel");
+    byte[] plan = app.withCsv(quay, csv);
+
+    assertThat(app.toCsv(plan)).contains(",'3/4,", "'1/2,");
+    assertThatThrownBy(() -> app.withCsv(plan, csv.replace("3/4", "03/04/27")))
+        .hasMessageStartingWith("row 2: the note '03/04/27' may be a date");
+    assertThatThrownBy(() -> app.withCsv(plan, csv.replace("1/2", "01/02/27")))
+        .hasMessageStartingWith("row 3: the id '01/02/27' may be a date");
+    assertThat(app.withCsv(plan, csv.replace("3/4", "3/5"))).isNotEqualTo(plan);
+  }
+
+  @Test
+  void aMissingColumnOrCellErasesNothing() {
+    byte[] plan = app.withCsv(quay, CLEAN);
+    String needed = CLEAN.replaceAll("(?m)^([^,]*),[^,]*(,[^,]*),[^,]*(,[^,]*,[^,]*),.*", "$1$2$3");
+
+    assertThat(needed).startsWith("id,berth,start,end\n");
+    assertThat(app.withCsv(plan, needed.replace("\na,", "\nA,"))).isEqualTo(plan);
+    assertThatThrownBy(() -> app.withCsv(plan, CLEAN.replace("Late,", "")))
+        .hasMessageStartingWith("row 2: it ends before the column 'IMO'");
+  }
+
+  @Test
+  void aStrayQuotationMarkSwallowsNoRow() {
+    String dittos = CLEAN.replace("Late,93", "\",93").replace("+01:00,,", "+01:00,\",");
+
+    assertThatThrownBy(() -> app.withCsv(quay, dittos))
+        .hasMessageStartingWith("row 2: the note holds other rows");
+  }
+
+  @Test
+  void anyPlanComesBackAndNoSeparatorMakesAFormula() {
+    var random = new Random(1);
+    List<String> bits =
+        List.of(
+            "=", "-", "@", "'", "\"", ";", "\t", "\n", "|", ",", " ", "\u3000", "\0", "\\", "a",
+            "A", "0", "1", "/", "field:");
+    Supplier<String> texts =
+        () ->
+            random
+                .ints(1 + random.nextInt(4), 0, bits.size())
+                .mapToObj(bits::get)
+                .collect(joining());
+    for (int round = 0; round < 5_000; round++) {
+      List<String> names = Stream.generate(texts).distinct().limit(2).toList();
+      ObjectNode plan = CallJson.object();
+      names.forEach(plan.putArray("berths")::add);
+      names.forEach(plan.putArray("cranes")::add);
+      byte[] empty = app.create(CallJson.bytesOf(plan)).toJson();
+      ObjectNode calls = plan.putObject("calls");
+      for (String name : names) {
+        ObjectNode call = calls.putObject(name).put("id", name).put("berth", name);
+        call.put("start", calls.size()).put("end", calls.size() + 1);
+        call.put("vessel", texts.get()).put("note", texts.get());
+        names.forEach(call.putArray("cranes")::add);
+        call.putObject("fields").put(name, texts.get());
+      }
+      byte[] state = app.create(CallJson.bytesOf(plan)).toJson();
+
+      String csv = app.toCsv(state);
+
+      assertThat(app.diff(state, app.withCsv(state, csv), 10_000)).as(csv).isEmpty();
+      assertThat(app.diff(state, app.withCsv(empty, csv), 10_000)).as(csv).isEmpty();
+      assertThat(csv).doesNotContainPattern("[;\t\n|][\" \0]*[-=@]| [\" \0]*=");
     }
   }
 

@@ -19,11 +19,6 @@ final class Moment {
   @Nullable String asOf;
 
   static long millisOf(String time) {
-    if (time.matches("[1-9][0-9]{0,10}")) {
-      throw new StartupException(
-          "%s would be before 1974, since times are Unix milliseconds; for seconds, add 000"
-              .formatted(time));
-    }
     try {
       return time.matches("[0-9]{1,18}")
           ? Long.parseLong(time)

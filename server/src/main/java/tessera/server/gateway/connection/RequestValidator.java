@@ -194,6 +194,7 @@ public record RequestValidator(Rights rights) {
   public PastRequest stateOf(@Nullable String id, long seq, long asOf) {
     String board = readable(id);
     require(seq == ABSENT || asOf == ABSENT, "give either \"seq\" or \"asOf\"");
+    requireMillis("asOf", asOf);
     if (seq != ABSENT) {
       return new PastRequest.AtSeq(board, seq);
     }
@@ -221,6 +222,8 @@ public record RequestValidator(Rights rights) {
         && message.item == null) {
       return new Request.History(board, Math.max(0, message.after), count, eraOf(message));
     }
+    requireMillis("since", message.since);
+    requireMillis("until", message.until);
     return new PastRequest.Filter(
         board,
         message.after,
@@ -231,6 +234,15 @@ public record RequestValidator(Rights rights) {
         condition("item", message.item),
         false,
         eraOf(message));
+  }
+
+  /** A plan's own times are seconds. As milliseconds, one of those would be in January 1970. */
+  private static void requireMillis(String name, long time) {
+    if (time >= 1_000_000_000L && time < 10_000_000_000L) {
+      throw malformed(
+          "\"%s\" is in Unix milliseconds, and %d looks like seconds; add 000"
+              .formatted(name, time));
+    }
   }
 
   private static String condition(String name, @Nullable String text) {
