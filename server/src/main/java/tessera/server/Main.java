@@ -36,6 +36,7 @@ import tessera.server.cli.ServerCommand;
 import tessera.server.cli.ServerCommands;
 import tessera.server.cli.SlowCommand;
 import tessera.server.cli.StatusCommand;
+import tessera.server.cli.Terminal;
 import tessera.server.cli.TokenCommand;
 import tessera.server.cli.UpgradeCommands;
 import tessera.server.cli.VerifyCommand;
@@ -80,6 +81,7 @@ public final class Main {
     // Commands print JSON, which must not depend on a locale that cron or a container leaves unset.
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     if (!runsServers(args)) {
+      Terminal.guard();
       Logging.useStandardError();
     }
     var commands =

@@ -1,5 +1,7 @@
 package tessera.server.auth;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -249,6 +251,15 @@ public final class Tokens {
     if (revocations.includes(claims.getSubject(), issuedMillis)) {
       throw new BadTokenException(
           "the operator has revoked this token", BadTokenException.Kind.REVOKED);
+    }
+  }
+
+  /** Returns the subject that a token names, unchecked, or an empty string. */
+  public static String subjectClaimedBy(String token) {
+    try {
+      return requireNonNullElse(SignedJWT.parse(token).getJWTClaimsSet().getSubject(), "");
+    } catch (ParseException e) {
+      return "";
     }
   }
 

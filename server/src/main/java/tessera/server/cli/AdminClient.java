@@ -36,7 +36,7 @@ public final class AdminClient {
   private final String token;
   private final Instant deadline;
   private final Consumer<String> onWait;
-  private @Nullable String command;
+  private RescueRecords.@Nullable Kept command;
   private int allowedStatus;
   private boolean keepsNumbers;
 
@@ -55,8 +55,8 @@ public final class AdminClient {
   }
 
   /** Has the server's audit records name one of the {@link RescueRecords}. */
-  AdminClient recordedAs(@Nullable String id) {
-    command = id;
+  AdminClient recordedAs(RescueRecords.@Nullable Kept record) {
+    command = record;
     return this;
   }
 
@@ -85,7 +85,7 @@ public final class AdminClient {
   /** Like the other forms, for a path that is made anew for each attempt. */
   Response send(String method, Supplier<String> paths, String body, Duration timeout)
       throws InterruptedException {
-    while (true) {
+    for (boolean isFirst = true; ; isFirst = false) {
       String path = paths.get();
       String obstacle;
       try {
@@ -93,6 +93,11 @@ public final class AdminClient {
         if (response.status() < 300 || response.status() == allowedStatus) {
           return response;
         } else if (!mayPass(response.status())) {
+          if (command != null
+              && isFirst
+              && (response.status() == 401 || response.status() == 403)) {
+            command.onForbidden().run();
+          }
           throw new StartupException(url + " turned down " + path + ": " + response.message());
         }
         obstacle = response.message();
@@ -130,7 +135,7 @@ public final class AdminClient {
     http.setRequestMethod(method);
     http.setRequestProperty("Authorization", "Bearer " + token);
     if (command != null) {
-      http.setRequestProperty(AdminAction.COMMAND_HEADER, command);
+      http.setRequestProperty(AdminAction.COMMAND_HEADER, command.id());
     }
     http.setConnectTimeout(ATTEMPT_MILLIS);
     http.setReadTimeout(ATTEMPT_MILLIS + (int) timeout.toMillis());

@@ -46,8 +46,9 @@ final class AuditCommand implements Callable<Integer> {
 
   @Mixin RemoteOptions remote;
 
-  private final Map<String, AuditEntry> requests = new ConcurrentHashMap<>();
-  private final Map<String, String> outcomes = new ConcurrentHashMap<>();
+  /** The entry that tells most about each action. */
+  private final Map<String, AuditEntry> byId = new ConcurrentHashMap<>();
+
   private final Set<String> commands = ConcurrentHashMap.newKeySet();
   private final AuditCoverage coverage = new AuditCoverage();
   private final Set<String> silent = new ConcurrentSkipListSet<>();
@@ -70,7 +71,7 @@ final class AuditCommand implements Callable<Integer> {
     }
     askers.shutdown();
     new RescueRecords(cluster.path("id").asString(), System.getenv())
-        .all().stream().filter(entry -> !commands.contains(entry.id())).forEach(this::add);
+        .all().stream().filter(entry -> !commands.contains(entry.id())).toList().forEach(this::add);
     remote.show(report(), AuditCommand::print);
     return 0;
   }
@@ -97,8 +98,11 @@ final class AuditCommand implements Callable<Integer> {
     }
   }
 
-  /** Simultaneous copies of one request share an id, and it is done if any of them is. */
-  private void add(AuditEntry entry) {
+  /**
+   * Copies of one request share an id for a minute, and it is done if any of them is. Only the
+   * outcome's time tells which of them that was.
+   */
+  void add(AuditEntry entry) {
     if (entry.command() != null) {
       commands.add(entry.command());
     }
@@ -107,23 +111,27 @@ final class AuditCommand implements Callable<Integer> {
         || (target != null && !target.equals(entry.target()))) {
       return;
     }
-    if (entry.status().equals(AuditEntry.REQUESTED)) {
-      requests.put(entry.id(), entry);
-    } else {
-      outcomes.merge(entry.id(), entry.status(), (one, other) -> one.equals("done") ? one : other);
-    }
+    byId.merge(entry.id(), entry, (one, other) -> rankOf(one) >= rankOf(other) ? one : other);
   }
 
-  private ObjectNode report() {
+  private static int rankOf(AuditEntry entry) {
+    return switch (entry.status()) {
+      case AuditEntry.REQUESTED -> 0;
+      case "done" -> 2;
+      default -> 1;
+    };
+  }
+
+  ObjectNode report() {
     ObjectNode report = RemoteOptions.object();
     var actions = report.putArray("actions");
-    requests.values().stream()
+    byId.values().stream()
         .sorted(Comparator.comparingLong(AuditEntry::at).thenComparing(AuditEntry::id))
         .map(
             entry ->
                 JsonMapper.shared()
                     .<ObjectNode>valueToTree(entry)
-                    .put("status", outcomes.getOrDefault(entry.id(), "unknown")))
+                    .put("status", rankOf(entry) == 0 ? "unknown" : entry.status()))
         .forEach(actions::add);
     silent.forEach(report.putArray("silent")::add);
     coverage.listGapsIn(report.putArray("damaged"));

@@ -24,7 +24,7 @@ abstract class PastCommands extends CatalogCommands {
       throws InterruptedException {
     String path = pathOf(board) + "?" + moment.toQuery();
     if (isCsv) {
-      System.out.print(remote.get(path + "format=csv").asString());
+      Terminal.printData(remote.get(path + "format=csv").asString());
     } else {
       System.out.println(remote.get(path));
     }

@@ -1,9 +1,19 @@
 package tessera.server.cli;
 
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import tessera.api.Answer;
+import tessera.api.BackupRequest;
+import tessera.api.Report;
+import tessera.base.ServerId;
+import tessera.server.backup.HttpCluster;
+import tessera.server.policy.Policy;
 import tessera.server.runtime.StartupException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -16,15 +26,24 @@ import tools.jackson.databind.node.ObjectNode;
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class PolicyCommand implements Callable<Integer> {
+  private static final String[] FIELDS = {"fingerprint", "revoked", "problem"};
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
   @Mixin RemoteOptions remote;
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    ArrayNode servers = ServerPoll.get(remote, "/v1/policy", "fingerprint", "revoked", "problem");
+    ArrayNode servers = ServerPoll.get(remote, "/v1/policy", FIELDS);
+    // A removed server forwards requests for as long as it runs, which most no longer do.
+    ServerPoll.get(remote, removedServers(), "/v1/policy", FIELDS)
+        .valueStream()
+        .filter(server -> !server.has("trouble"))
+        .forEach(servers::add);
     ObjectNode report = RemoteOptions.object().set("servers", servers);
     boolean agreed =
         servers.valueStream().allMatch(server -> troubleOf(server).isEmpty())
-            && servers.valueStream().map(it -> it.path("fingerprint")).distinct().count() == 1;
+            && servers.valueStream().map(it -> it.path("fingerprint")).distinct().count() == 1
+            && !servers.path(0).path("fingerprint").asString().equals(Policy.NONE.fingerprint());
     try {
       JsonNode quotas = remote.get("/v1/policy?usage=true").path("quotas");
       report.set("quotas", quotas.isArray() ? quotas : report.arrayNode());
@@ -33,6 +52,22 @@ public final class PolicyCommand implements Callable<Integer> {
     }
     remote.show(report.put("agreed", agreed), PolicyCommand::print);
     return agreed ? 0 : 1;
+  }
+
+  private Map<ServerId, URI> removedServers() throws InterruptedException {
+    try (var cluster = new HttpCluster(remote.url(), "", Map.of(), remote.token(), 1, PATIENCE)) {
+      Answer answer = cluster.await(done -> cluster.ask(new BackupRequest.ListServers(), done));
+      if (!(answer instanceof Report.Roll roll)) {
+        throw new StartupException("the removed servers cannot be listed: " + answer);
+      }
+      var urls = new LinkedHashMap<ServerId, URI>();
+      roll.removed()
+          .forEach(
+              it ->
+                  urls.put(
+                      it.server(), URI.create(remote.url().getScheme() + "://" + it.address())));
+      return urls;
+    }
   }
 
   private static String troubleOf(JsonNode server) {
@@ -71,6 +106,6 @@ public final class PolicyCommand implements Callable<Integer> {
     System.out.println(
         report.path("agreed").asBoolean()
             ? "Every server holds the same policy."
-            : "The servers differ, or some did not answer or cannot use their file.");
+            : "The servers differ, or some did not answer, were started without --policy, or cannot use their file.");
   }
 }

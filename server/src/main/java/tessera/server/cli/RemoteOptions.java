@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tessera.server.auth.Tokens;
 import tessera.server.backup.ApiUrls;
 import tessera.server.gateway.json.NameSyntax;
 import tessera.server.runtime.StartupException;
@@ -49,7 +50,7 @@ final class RemoteOptions {
   @Option(names = "--json", description = "Prints the server's JSON, for scripts.")
   boolean json;
 
-  private @Nullable String rescueRecord;
+  private RescueRecords.@Nullable Kept rescueRecord;
 
   static ObjectNode object() {
     return JsonMapper.shared().createObjectNode();
@@ -143,7 +144,7 @@ final class RemoteOptions {
     }
     rescueRecord =
         new RescueRecords(cluster, System.getenv())
-            .add(action, target == null ? "" : target, details);
+            .add(Tokens.subjectClaimedBy(token()), action, target == null ? "" : target, details);
   }
 
   /** Sends a command that takes no arguments, and prints the server's message. */

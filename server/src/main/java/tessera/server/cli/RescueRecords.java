@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.base.ClusterId;
 import tessera.server.audit.AuditEntry;
@@ -29,6 +30,9 @@ import tools.jackson.databind.json.JsonMapper;
 final class RescueRecords {
   /** Stands in place of the server's name. */
   private static final String HERE = "(this machine)";
+
+  /** A record that has been written, and what notes that the token was not allowed the action. */
+  record Kept(String id, Runnable onForbidden) {}
 
   private final int lineage;
   private final Map<String, String> environment;
@@ -61,24 +65,33 @@ final class RescueRecords {
     return home.isEmpty() ? "" : home + "/.local/state";
   }
 
-  /** Syncs a record, and returns its id. A failure only warns, since the rescue is more urgent. */
-  String add(String action, String target, String details) {
+  /** Syncs a record. A failure only warns, since the rescue is more urgent. */
+  Kept add(String subject, String action, String target, String details) {
     String id = UUID.randomUUID().toString();
-    var entry =
-        new AuditEntry(
-            id,
-            System.currentTimeMillis(),
-            HERE,
-            TokenCommand.operatorName(),
-            action,
-            target,
-            details,
-            AuditEntry.REQUESTED,
-            id);
+    Consumer<String> note =
+        status ->
+            write(
+                new AuditEntry(
+                    id,
+                    System.currentTimeMillis(),
+                    HERE,
+                    subject,
+                    action,
+                    target,
+                    details,
+                    status,
+                    id));
+    note.accept(AuditEntry.REQUESTED);
+    return new Kept(id, () -> note.accept("forbidden"));
+  }
+
+  private void write(AuditEntry entry) {
     try {
       Path folder = folder();
       Files.createDirectories(folder);
-      try (var file = FileChannel.open(folder.resolve(id + ".json"), CREATE_NEW, WRITE);
+      try (var file =
+              FileChannel.open(
+                  folder.resolve(entry.id() + "-" + entry.status() + ".json"), CREATE_NEW, WRITE);
           var names = FileChannel.open(folder)) {
         for (var rest = ByteBuffer.wrap(entry.toJson()); rest.hasRemaining(); ) {
           file.write(rest);
@@ -89,7 +102,6 @@ final class RescueRecords {
     } catch (IOException e) {
       System.err.println("Note this action yourself: it cannot be recorded on this machine: " + e);
     }
-    return id;
   }
 
   List<AuditEntry> all() {

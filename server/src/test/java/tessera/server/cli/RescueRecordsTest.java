@@ -20,7 +20,7 @@ final class RescueRecordsTest {
     // No locale can spell half of a surrogate pair, and the C locale no accent.
     var records = new RescueRecords(CLUSTER, Map.of("HOME", home + "/jos\ud800"));
 
-    assertThat(records.add("vouch", "north", "")).isNotEmpty();
+    assertThat(records.add("ines", "vouch", "north", "").id()).isNotEmpty();
     assertThat(records.all()).isEmpty();
   }
 
@@ -29,7 +29,7 @@ final class RescueRecordsTest {
     Files.createFile(home.resolve(".local"));
     var records = new RescueRecords(CLUSTER, Map.of("HOME", home.toString()));
 
-    assertThat(records.add("vouch", "north", "")).isNotEmpty();
+    assertThat(records.add("ines", "vouch", "north", "").id()).isNotEmpty();
     assertThat(records.all()).isEmpty();
   }
 
@@ -37,7 +37,7 @@ final class RescueRecordsTest {
   void aRelativePathIsIgnored() {
     var environment = Map.of("HOME", home.toString(), "XDG_STATE_HOME", "target/state");
 
-    String id = new RescueRecords(CLUSTER, environment).add("vouch", "north", "");
+    String id = new RescueRecords(CLUSTER, environment).add("ines", "vouch", "north", "").id();
 
     assertThat(new RescueRecords(CLUSTER, Map.of("HOME", home.toString())).all())
         .extracting(AuditEntry::id)

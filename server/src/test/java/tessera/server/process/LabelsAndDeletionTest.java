@@ -35,7 +35,18 @@ class LabelsAndDeletionTest {
       label(writer, manager);
       delete(admin, writer, manager);
 
+      String url = "--url=http://" + cluster.server("s1").advertised;
+      for (String word : List.of("delete", "purge")) {
+        String token = "--token=" + manager.token();
+        try (var sent =
+            LaunchedProcess.in(cluster.dir, "board", word, "rtm-north", "--yes", url, token)) {
+          assertThat(sent.exitCode()).isEqualTo(word.equals("delete") ? 0 : 1);
+        }
+      }
+
       assertThat(cluster.command("audit"))
+          .containsPattern("m +purge +rtm-north +forbidden")
+          .doesNotContainPattern("operator:\\S+ +(delete|purge)")
           .containsPattern("w +label +rtm-north +done")
           .containsPattern("m +delete +rtm-north +done");
       cluster.command("backup", file);

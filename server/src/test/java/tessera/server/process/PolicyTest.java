@@ -162,6 +162,34 @@ final class PolicyTest {
     return cluster.server(server).http.send("POST", "/v1/edits", body.replace('\'', '"'));
   }
 
+  @Test
+  void thereIsNoAllClearBesideARemovedServerWithAnOldFileOrWithoutAnyFile() throws Exception {
+    ProcessCluster.Server fourth = cluster.new Server();
+    cluster.servers.add(fourth);
+    fourth.flags = List.of("--policy=" + fileOf("s4"));
+    write("{}", "s4");
+    fourth.start();
+    fourth.awaitReady();
+    cluster.command("server", "remove", "s4");
+    Http holder = via("s1", "--subject=ais", "--read=*");
+    write("{'revoked': [{'subject': 'ais'}]}", "s1", "s2", "s3");
+    for (String server : List.of("s1", "s2", "s3")) {
+      Await.until(server + " has read its file", () -> isRevoked(holder, server));
+    }
+    assertThat(report(1)).contains("s4");
+
+    fourth.kill();
+    report(0);
+
+    for (ProcessCluster.Server server : cluster.servers.subList(0, 3)) {
+      server.stop();
+      server.flags = List.of();
+      server.start();
+      server.awaitReady();
+    }
+    assertThat(report(1)).contains("without --policy");
+  }
+
   private static void assertOverQuota(Http.Response answer) {
     assertThat(answer.code()).as(answer.text()).isEqualTo(409);
     assertThat(answer.json().path("reason").asString()).isEqualTo("over_quota");

@@ -62,6 +62,23 @@ final class GrownGroupTest {
   }
 
   @Test
+  void repeatingAChangeThatIsInstalledDoesNotCancelTheNext() {
+    List<Program> members = List.of(start("a"), start("b"));
+    start("c");
+    runSeconds(5);
+    members.get(0).group().intend(new Roster(founders), new Roster(founders).with(ALL.get(1)));
+    runSeconds(10);
+
+    for (ServerId newcomer : List.of(ALL.get(2), ALL.get(1))) {
+      members.forEach(
+          it -> it.group().intend(it.group().roster(), it.group().roster().with(newcomer)));
+    }
+    runSeconds(10);
+
+    assertThat(members.get(0).group().roster().servers()).containsExactlyInAnyOrderElementsOf(ALL);
+  }
+
+  @Test
   void aNewGroupIsFoundedOnceEveryServerHasAnswered() {
     var founder = start("a");
     start("b");

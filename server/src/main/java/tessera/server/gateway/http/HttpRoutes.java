@@ -966,7 +966,7 @@ public final class HttpRoutes {
       String command = call.head().headers().get(AdminAction.COMMAND_HEADER);
       Optional<AdminAction> action =
           AdminAction.of(bearer.rights().subject(), request)
-              .map(it -> bearer.rights().admin() ? it.sentBy(command) : it.rationed());
+              .map(it -> (bearer.rights().admin() ? it : it.rationed()).sentBy(command));
       charged(
           charge -> {
             if (action.isPresent()) {

@@ -59,7 +59,8 @@ public final class OriginPolicy {
   private volatile boolean hasRefusedOrigin;
 
   /**
-   * If {@code isLocal}, the server listens on loopback, and accepts pages from any loopback port.
+   * If {@code isLocal}, the server listens on loopback, and accepts pages from any loopback port
+   * that call it by such an address. Behind a proxy, the loopback would be the visitor's.
    */
   public OriginPolicy(List<String> named, boolean isLocal, boolean hasTls) {
     this.hasTls = hasTls;
@@ -92,12 +93,13 @@ public final class OriginPolicy {
   /** Returns whether the request comes from a page that is allowed, or from no page. */
   boolean permit(HttpRequest request) {
     String origin = originOf(request);
+    String host = request.headers().get(HOST, "");
     boolean isPermitted =
         origin == null
             || (origin.length() <= MAX_ORIGIN_CHARS
-                && (isOwn(origin, request.headers().get(HOST, ""))
+                && (isOwn(origin, host)
                     || servers.contains(origin)
-                    || (isLocal && isLoopback(origin))
+                    || (isLocal && isLoopback(origin) && isLoopback("http://" + host))
                     || Globs.anyMatches(named, origin)
                     || (!request.headers().contains(ORIGIN) && isNamedHost(origin))));
     if (!isPermitted) {

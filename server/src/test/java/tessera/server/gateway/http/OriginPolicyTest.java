@@ -32,6 +32,17 @@ final class OriginPolicyTest {
     assertThat(policy.permit(request)).isTrue();
   }
 
+  @Test
+  void aLoopbackPageMayCallALocalServerOnlyByALoopbackAddress() {
+    var local = new OriginPolicy(List.of(), true, false);
+    HttpRequest request = readWithLanguage("127.0.0.1:7400");
+    request.headers().set("origin", "http://localhost:3000");
+    assertThat(local.permit(request)).isTrue();
+
+    request.headers().set("host", "boards.example");
+    assertThat(local.permit(request)).isFalse();
+  }
+
   private static HttpRequest readWithLanguage(String host) {
     var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/cluster");
     request.headers().set("host", host).set("authorization", "x").set("accept-language", "*");
