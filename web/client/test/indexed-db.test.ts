@@ -2,6 +2,7 @@ import "fake-indexeddb/auto";
 import { beforeEach, expect, test } from "vitest";
 import type { Home } from "../src/core/store.ts";
 import { indexedDbStore } from "../src/index.ts";
+import { openDatabase } from "../src/platform/edit-rows.ts";
 
 const edit = (id: number) => ({ id, parts: [{ board: "north", ops: [id] }] });
 
@@ -83,4 +84,15 @@ test("an edit that an earlier release stored goes to no other cluster", async ()
   const other = await load(tab, "ines", { servers: ["http://other"], cluster: "other" });
 
   expect(other.edits).toEqual([]);
+});
+
+test("a tab that would drop an ifSeq finds neither that edit nor the later ones", async () => {
+  const tab = new Map<string, string>();
+  const guarded = { id: 2, parts: [{ board: "north", ops: [], ifSeq: 7 }] };
+  await (await load(tab)).store.write([edit(1), guarded, edit(3)], []);
+
+  const rows = await (await openDatabase(`test${database}`)).getAll("edits");
+
+  expect(rows.filter((row) => row.subject === "ines").map((row) => row.id)).toEqual([1]);
+  expect((await load(tab)).edits).toMatchObject([edit(1), guarded, edit(3)]);
 });

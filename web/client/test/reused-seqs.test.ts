@@ -2,7 +2,7 @@
 
 import { expect, onTestFinished, test } from "vitest";
 import { connect } from "../src/index.ts";
-import { berthPlan, book } from "../src/models/berth-plan/index.ts";
+import { amend, berthPlan, book, type Call } from "../src/models/berth-plan/index.ts";
 import { Cluster, eventually } from "./support/cluster.ts";
 
 const ship = (id: string, start: number) => book({ id, berth: "B1", start, end: start + 1 });
@@ -32,6 +32,9 @@ test("no number of the former era is taken for one of the new", async () => {
   const seen = writer.open("b", berthPlan);
   await seen.ready();
   seen.close();
+  const inForm = board.current().state.calls.get("lost") as Call;
+  const stranger = await user();
+  const { steps } = await stranger.diff({ board: "b" }, { board: "b", seq: 2 });
 
   await cluster.restore("--keep-seqs");
   await eventually(() => expect(board.current()).toMatchObject({ seq: 1, readOnly: false }));
@@ -41,6 +44,15 @@ test("no number of the former era is taken for one of the new", async () => {
   expect([...board.current().state.calls.keys()].sort()).toEqual(["reused", "shared"]);
   const send = (op: unknown) => writer.edit({ board: "b", ops: [op] }).outcome;
   expect(await send(cancel("reused", 2))).toMatchObject({ status: "rejected", reason: "changed" });
+  await writer.edit({ board: "b", ops: [ship("lost", 6)] }).outcome;
+  await eventually(() => expect(board.current().seq).toBe(3));
+  const changed = { status: "rejected", reason: "changed" };
+  const present = board.current().state.calls.get("lost") as Call;
+  expect(await stranger.edit({ board: "b", ops: steps[0] ?? [] }).outcome).toMatchObject(changed);
+  expect(await stranger.revert("b", { toSeq: 1, ifSeq: 3, era: "0" })).toMatchObject(changed);
+  const [old, fresh] = [inForm, present].map((it) => board.edit(amend(it, { note: "mine" })));
+  expect(await old?.outcome).toMatchObject(changed);
+  expect(await fresh?.outcome).toMatchObject({ status: "confirmed" });
   expect(await send(cancel("shared", 1))).toMatchObject({ status: "confirmed" });
   expect(await board.edit(cancel("reused", 2)).outcome).toMatchObject({ status: "confirmed" });
 

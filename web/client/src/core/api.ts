@@ -67,7 +67,7 @@ export interface Client extends Catalog {
   /** Computes the edits that lead from a board's state to another state. It changes nothing. */
   diff<Op>(from: BoardSide, to: DiffSide): Promise<Diff<Op>>;
 
-  /** Puts a board back in one edit, which is neither shown early nor stored. It never rejects. */
+  /** Puts a board back in one edit, which is like any other but is not shown early. It never rejects. */
   revert(board: string, revert: Revert): Promise<Outcome>;
 
   /** Sends an authenticated GET or PUT of the HTTP API to whichever server answers. */
@@ -133,6 +133,8 @@ export interface BoardView<State, Op> {
   readonly agreed: State;
   /** -1 until the first snapshot. */
   readonly seq: number;
+  /** That of `seq` and of the versions in the state. See `Part.era`. */
+  readonly era?: string | undefined;
   /**
    * The locally computed hash of `agreed`. It equals the server's unless the status is `diverged`.
    */
@@ -229,6 +231,8 @@ export interface Diff<Op> {
   readonly fromSeq: number;
   /** Each is one edit's operations. There are several only if one edit cannot hold them. */
   readonly steps: readonly (readonly Op[])[];
+  /** That of the `seq` and the versions. See `Part.era`. */
+  readonly era?: string;
 }
 
 export interface Revert {
@@ -237,6 +241,8 @@ export interface Revert {
   readonly ifSeq: number;
   /** Goes on although a move, or over 100,000 edits, lie between. */
   readonly force?: boolean;
+  /** See `Part.era`. */
+  readonly era?: string | undefined;
 }
 
 /** An edit in a board's history. */
@@ -269,6 +275,13 @@ export interface Part {
   readonly ops: readonly unknown[];
   /** In an edit of one board: it is rejected as `changed` unless the board is at this `seq`. */
   readonly ifSeq?: number;
+  /**
+   * The era of its versions and its `ifSeq`, as a view or a diff gives it. A client knows that of the
+   * numbers which it has handed out itself, so this is for those that come from elsewhere.
+   */
+  readonly era?: string | undefined;
+  /** What a revert has in place of operations, which its server works out. */
+  readonly revert?: Omit<Revert, "ifSeq">;
 }
 
 export interface Edit {

@@ -10,7 +10,8 @@ import type {
   Search,
 } from "./catalog-api.ts";
 import type { Fleet } from "./fleet.ts";
-import { demand, json, pathOf, queryOf } from "./http.ts";
+import { demand } from "./guards.ts";
+import { json, pathOf, queryOf } from "./http.ts";
 
 /** A longer silence would be taken for a server's failure, so a wait is several requests. */
 const MAX_WAIT_MILLIS = 2000;

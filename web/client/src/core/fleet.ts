@@ -10,6 +10,7 @@ import {
   type Cluster,
   type Denial,
   isRetryable,
+  isTokenProblem,
   type Ok,
   type Request,
 } from "./wire.ts";
@@ -66,6 +67,8 @@ export class Fleet implements LinkOwner, Home {
   cluster: string | undefined;
   /** Whether a server has answered a request for its cluster. An earlier release tells no id. */
   hasAskedForCluster = false;
+  /** What the cluster can do. It lists a feature only once all its servers have it. */
+  features: readonly string[] = [];
   /** Resolves once the latest connection has told its cluster, or has failed to. */
   discovery: Promise<void> | undefined;
   onClusterKnown = () => {};
@@ -281,7 +284,8 @@ export class Fleet implements LinkOwner, Home {
         const url = target.server.url + path;
         const response = await this.environment.fetch(url, { ...init, headers, signal });
         if (isLast || response.status < 503) return response;
-        if (response.status !== 503) onDoubt();
+        // Even a 503 may be that of a proxy, which has passed the request on.
+        onDoubt();
       } catch (error) {
         onDoubt();
         if (isLast || init.signal?.aborted) throw error;
@@ -303,7 +307,7 @@ export class Fleet implements LinkOwner, Home {
       this.#nextDialAt = Number.NEGATIVE_INFINITY;
       this.#credentials.onAccepted(token, this.time() ?? 0);
       this.discovery = this.#discover(link);
-    } else if (answer.reason === "unauthorized") {
+    } else if (isTokenProblem(answer)) {
       this.#credentials.onTurnedDown(token, answer.message);
     }
   }
@@ -325,6 +329,7 @@ export class Fleet implements LinkOwner, Home {
       return;
     }
     this.hasAskedForCluster = true;
+    this.features = answer.features ?? [];
     // A restore and a recovered directory change the id's last eight digits.
     const cluster = answer.id?.slice(0, -8);
     if (!cluster || cluster === this.cluster) return;

@@ -41,7 +41,8 @@ export async function searchHistory(
     let found: Applied<unknown> | undefined;
     // `seq` jumps at an accepted loss, and the edit may be among those that were lost or dropped.
     // In another era it may even lie before the start.
-    let hasJumped = head.era !== undefined && head.era !== (edit.eras[board]?.id ?? head.era);
+    const era = first.eras?.[index] ?? edit.eras[board]?.id;
+    let hasJumped = head.era !== undefined && era !== undefined && head.era !== era;
     let searched = start;
     for (let after = start; !found && !isOvertaken && after < head.seq; ) {
       const request = { type: "history", board, after } as const;

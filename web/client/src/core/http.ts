@@ -1,11 +1,11 @@
 /** The requests that only the HTTP API has. Each is repeated for as long as the patience lasts. */
 
-import type { Fleet } from "./fleet.ts";
-import { type Denial, isRetryable, TesseraError, type Verdict } from "./wire.ts";
+import { CLOSED, type Fleet } from "./fleet.ts";
+import { type Answer, type Denial, isRetryable, isTokenProblem, type Verdict } from "./wire.ts";
 
 type Failure = Denial | Extract<Verdict, { status: "rejected" }>;
 
-export const UNREACHABLE = {
+const UNREACHABLE = {
   status: "unknown",
   reason: "unreachable",
   message: "no server answers",
@@ -15,30 +15,34 @@ export function json(method: string, body: object): RequestInit {
   return { method, body: JSON.stringify(body) };
 }
 
-/** Gives a successful response, or throws a `TesseraError`. */
-export async function demand(fleet: Fleet, path: string, init?: RequestInit): Promise<Response> {
-  const { answer } = await send(fleet, path, init);
-  if ("reason" in answer) throw new TesseraError(answer);
-  return answer;
-}
-
+/** Gives a successful response, or else the last failure. */
 export async function send(fleet: Fleet, path: string, init?: RequestInit) {
   const deadline = fleet.environment.now() + fleet.settings.patienceMs;
   const retries = fleet.retries(deadline);
-  let isInDoubt = false;
-  const onDoubt = () => {
-    isInDoubt = true;
-  };
   for (;;) {
-    const response = await fleet.fetch(path, init, onDoubt).catch(() => undefined);
-    if (response?.ok) return { answer: response, isInDoubt };
+    const response = await fleet.fetch(path, init).catch(() => undefined);
+    if (response?.ok) return response;
     const answer = await failureIn(response);
-    if (answer.status === "unknown") onDoubt();
-    if (!isRetryable(answer) || fleet.closed || fleet.environment.now() > deadline) {
-      return { answer, isInDoubt };
-    }
+    if (!isRetryable(answer) || fleet.closed || fleet.environment.now() > deadline) return answer;
     await retries.pause(answer.retryAfterMs);
   }
+}
+
+/** Makes one attempt at a revert, and answers as the WebSocket does for any other edit. */
+export async function postRevert(
+  fleet: Fleet,
+  board: string,
+  body: object,
+  onDoubt: () => void,
+): Promise<Answer<Verdict>> {
+  if (fleet.closed) return CLOSED;
+  const response = await fleet
+    .fetch(pathOf(board, "/revert"), json("POST", body), onDoubt)
+    .catch(() => undefined);
+  if (response?.ok) return response.json().catch(() => UNREACHABLE);
+  const answer = await failureIn(response);
+  const mayPass = answer.status === "invalid" && isTokenProblem(answer) && fleet.awaitsToken();
+  return mayPass ? { ...answer, status: "refused" } : answer;
 }
 
 /** A proxy's error page has no reason. */

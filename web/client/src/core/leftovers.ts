@@ -43,6 +43,7 @@ export class Leftovers {
         onOutcome: owner.onOutcome,
         statusOf: () => undefined,
         caughtUp: () => undefined,
+        agreedAt: () => undefined,
         showsGuessBesides: () => true,
         anchor() {},
         correct: owner.correct,

@@ -1,7 +1,14 @@
 import type { Server } from "./api.ts";
 import type { Environment, Socket } from "./environment.ts";
 import { PongTimer } from "./pong-timer.ts";
-import type { Answer, Denial, Event, Message, Request } from "./wire.ts";
+import {
+  type Answer,
+  type Denial,
+  type Event,
+  isTokenProblem,
+  type Message,
+  type Request,
+} from "./wire.ts";
 
 const TICK_MILLIS = 100;
 /** Idle ticks before a ping, for a link with only watches and for one with pending requests. */
@@ -245,9 +252,9 @@ export class Link {
     if (call) this.#roundTripTicks = Math.min(this.#roundTripTicks, this.#answerTicks);
     if (token !== undefined) {
       this.#onHello(token, message);
-    } else if (message.status === "invalid" && message.reason === "unauthorized") {
+    } else if (message.status === "invalid" && isTokenProblem(message)) {
       // The token has only just expired, and a new one is on its way.
-      call?.settle({ ...message, status: "refused" });
+      call?.settle({ ...message, status: "refused", reason: "unauthorized" });
     } else {
       call?.settle(message);
     }
@@ -255,8 +262,7 @@ export class Link {
 
   #onHello(token: string, answer: Answer): void {
     if (answer.status !== "ok") {
-      // A revoked token is replaced like any other that is turned down.
-      this.close(answer.reason === "revoked" ? "unauthorized" : answer.reason, answer.message);
+      this.close(isTokenProblem(answer) ? "unauthorized" : answer.reason, answer.message);
     } else if (!this.#greeted) {
       this.#greeted = true;
       // Connecting, upgrading and the hello take a round trip each.

@@ -6,6 +6,7 @@ import type { Model } from "./model.ts";
 import type { Outbox } from "./outbox.ts";
 import { Presence } from "./presence.ts";
 import { Replica } from "./replica.ts";
+import { noteEra } from "./seen.ts";
 import { Signal } from "./signal.ts";
 import { type Event, isRetryable, type Ok, type Snapshot, TesseraError } from "./wire.ts";
 
@@ -80,6 +81,14 @@ export class LiveBoard<State, Op> implements FeedOwner {
   async agreedAt(seq: number): Promise<State | undefined> {
     await this.#until(() => this.replica.seq >= seq && this.replica.expected === undefined);
     return this.#failure ? undefined : this.replica.agreed.state();
+  }
+
+  /** Notes the era of those operations that were made from what the copy shows now. */
+  noteEraOf(ops: readonly Op[]): void {
+    const { era } = this.replica;
+    if (era === undefined || !this.#outbox.marks.hasReused(this.#id)) return;
+    const state = this.replica.rebased().shown.state();
+    for (const op of ops) if (this.model.isMadeFrom?.(op, state)) noteEra(op, era);
   }
 
   onLocalChange(edit: LocalEdit): void {
@@ -227,6 +236,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
       state: shown.state(),
       agreed: agreed.state(),
       seq,
+      era: this.replica.era,
       hash: agreed.hash(),
       mismatches,
       view: this.#view,

@@ -59,6 +59,8 @@ export class LocalEdit implements Edit {
   name: Name | undefined;
   /** The time that is sent in place of an earlier `at`, since the board has had a loss. */
   restampedAt = 0;
+  /** The era that the latest attempt has named as `sentIn`. */
+  sentIn: string | undefined;
   /** Resolves once the name is stored, or with the edit's outcome if that has failed. */
   naming: Promise<Outcome | undefined> = Promise.resolve(undefined);
   /** The attempts under this name that may have had an effect. */
@@ -96,6 +98,7 @@ export class LocalEdit implements Edit {
   readonly dependents = new Set<LocalEdit>();
   readonly inverses = new Map<string, Undoing>();
 
+  readonly #ownVersions: { seq: number; era: string | undefined }[] = [];
   #stage: Stage;
   #isVoid = false;
   #parsed: { ops: readonly unknown[]; changes: readonly Changes[] } | undefined;
@@ -206,9 +209,24 @@ export class LocalEdit implements Edit {
     }
   }
 
-  onApplied(board: string, seq: number): void {
+  isRevert(): boolean {
+    return this.parts[0]?.revert !== undefined;
+  }
+
+  hasIfSeq(): boolean {
+    return this.parts.some((part) => part.ifSeq !== undefined);
+  }
+
+  /** Returns the versions that the edits on which it builds have got in that era. */
+  ownVersionsIn(era: string | undefined): Set<number> {
+    return new Set(this.#ownVersions.filter((it) => it.era === era).map((it) => it.seq));
+  }
+
+  onApplied(board: string, seq: number, era?: string): void {
     this.seqs.set(board, seq);
     for (const dependent of this.dependents) {
+      if (dependent.opsOn(board).some((op) => awaitedBy(op) === this.id))
+        dependent.#ownVersions.push({ seq, era });
       dependent.needs.delete(this.id);
       if (dependent.#wasMadeOn(this)) dependent.unseen.delete(this.id);
       if (dependent.undoes === this.id) {

@@ -21,6 +21,12 @@ export interface Model<State, Op> {
   isGuarded?(ops: readonly Op[]): boolean;
 
   /**
+   * Whether the operation is known to have its version from this very state. After a restore that
+   * uses numbers again, the same version may also be that of something which the user saw earlier.
+   */
+  isMadeFrom?(op: Op, state: State): boolean;
+
+  /**
    * The keys of the things that these operations replace, after which an undo may ask.
    *
    * @param before gives the state to which they apply, if that is known

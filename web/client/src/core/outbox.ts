@@ -7,7 +7,7 @@ import { LocalEdit, withVersions } from "./local-edit.ts";
 import { clientId } from "./names.ts";
 import { Pipeline } from "./pipeline.ts";
 import { excludeOtherMakers, excludeStrangers } from "./premises.ts";
-import { Seen } from "./seen.ts";
+import { type EraMark, Seen } from "./seen.ts";
 import { Signal } from "./signal.ts";
 import {
   MAX_EARLIER_NAMES,
@@ -18,7 +18,7 @@ import {
   withEarlier,
 } from "./store.ts";
 import { type Names, submit } from "./submission.ts";
-import { isMisdirected, misdirected, orphaned, oversized } from "./unsendable.ts";
+import { isMisdirected, misdirected, orphaned, oversized, unguarded } from "./unsendable.ts";
 import { Versions } from "./versions.ts";
 
 const MAX_UNANSWERED = 10_000;
@@ -34,6 +34,8 @@ export interface OutboxOwner {
   statusOf(board: string): BoardStatus | undefined;
   /** Resolves once the board's copy can show its confirmed edits. Is undefined if it can now. */
   caughtUp(board: string): Promise<void> | undefined;
+  /** Resolves once the watch has brought that `seq`. Is undefined if the board is not open. */
+  agreedAt(board: string, seq: number): Promise<unknown> | undefined;
   /** Whether the state that the board shows is a guess, and not through this edit alone. */
   showsGuessBesides(board: string, edit: LocalEdit): boolean;
   /** Ties the indexes of a new edit to what its user sees. */
@@ -63,6 +65,7 @@ export interface Relations {
 export class Outbox implements Names {
   readonly subject: string;
   readonly unanswered: Signal<readonly Edit[]>;
+  readonly marks = new Seen();
 
   readonly #fleet: Fleet;
   readonly #keeper: Keeper;
@@ -83,7 +86,6 @@ export class Outbox implements Names {
   /** The eras that boards have named in answers to edits. Only a loss or a restore makes one. */
   readonly #toldEras = new Map<string, string>();
   readonly #denied = new DeniedEdits();
-  readonly #seen = new Seen();
   /** How many of the open edits are replaced. */
   #replaced = 0;
   /** Resolves once those have left the store, from which they would be sent after newer edits. */
@@ -164,13 +166,13 @@ export class Outbox implements Names {
     const [id, maker] = [this.nextId(), this.#random];
     const clock = { ...this.#restoredClock, [maker]: id };
     const edit = new LocalEdit({ id, parts: copied, cluster: this.#fleet.cluster, maker, clock });
-    for (const board of edit.boards) {
-      const era = undone?.eras[board] ?? this.#seen.eraOf(board);
-      if (era) edit.eras[board] = era;
+    for (const part of parts) {
+      const era = undone?.eras[part.board] ?? this.marks.eraOfPart(part);
+      if (era) edit.eras[part.board] = era;
     }
     if (undone) edit.undo(undone, (board) => this.#owner.showsGuessBesides(board, undone));
     edit.isKept = edit.boards.some((board) => this.#owner.statusOf(board) !== undefined);
-    const early = outcome ?? this.#objection();
+    const early = outcome ?? this.#objection() ?? unguarded(parts);
     if (early !== undefined) {
       edit.end(early);
       void edit.outcome.then(() => this.#owner.onOutcome(edit, early));
@@ -246,35 +248,46 @@ export class Outbox implements Names {
 
   /** The highest `seq` of the board that this client has confirmed or shown. */
   seen(board: string): number {
-    return this.#seen.seqOf(board);
+    return this.marks.seqOf(board);
   }
 
   /** The era of `seen`, if that is known. */
   eraOf(board: string): string | undefined {
-    const era = this.#seen.eraOf(board);
+    const era = this.marks.eraOf(board);
     return era?.seq === this.seen(board) ? era.id : undefined;
   }
 
   see(board: string, seq: number, era?: string): void {
-    this.#seen.see(board, seq, era);
+    this.marks.see(board, seq, era);
   }
 
   /** A confirmation names no era, so after a jump a board without a live copy is asked for it. */
   async #learnEra(board: string): Promise<void> {
-    const [seq, former] = [this.seen(board), this.#seen.eraOf(board)];
+    const [seq, former] = [this.seen(board), this.marks.eraOf(board)];
     const request = { type: "retention", board } as const;
     const answer = await this.#fleet.askWithRetries<{ era?: string }>(board, request);
-    if (answer.status === "ok" && this.#seen.eraOf(board) === former)
+    if (answer.status === "ok" && this.marks.eraOf(board) === former)
       this.see(board, seq, answer.era);
   }
 
   latestEraOf(board: string): string {
-    return this.#toldEras.get(board) ?? this.#seen.eraOf(board)?.id ?? FIRST_ERA;
+    return this.#toldEras.get(board) ?? this.marks.eraOf(board)?.id ?? FIRST_ERA;
   }
 
   onEraTold(board: string, era: string): void {
+    this.marks.onEraTold(board, this.latestEraOf(board), era);
     this.#toldEras.set(board, era);
-    this.#seen.onEraTold(board, era);
+  }
+
+  erasOf(edit: LocalEdit): Record<string, EraMark> {
+    const present = this.marks;
+    return Object.fromEntries(
+      edit.parts.flatMap((part) => {
+        const made = edit.eras[part.board];
+        const own = edit.ownVersionsIn(present.eraOf(part.board)?.id);
+        return made ? [[part.board, present.eraToSend(made, part, own)]] : [];
+      }),
+    );
   }
 
   hasStore(): boolean {
@@ -283,13 +296,13 @@ export class Outbox implements Names {
 
   /** An edit that no later client can resume is not worth a read of its whole board. */
   unseenBoardsOf(edit: LocalEdit): string[] {
-    const isUnseen = (board: string) => !this.#seen.has(board) && !this.#owner.statusOf(board);
+    const isUnseen = (board: string) => !this.marks.has(board) && !this.#owner.statusOf(board);
     return edit.isKept || this.#keeper.hasStore() ? edit.boards.filter(isUnseen) : [];
   }
 
   /** Forgets a deleted board, since a new board with its name would start from `seq` 0. */
   forget(board: string): void {
-    this.#seen.forget(board);
+    this.marks.forget(board);
   }
 
   /** Returns this client's unanswered edit that the event reports, if there is one. */
@@ -300,7 +313,7 @@ export class Outbox implements Names {
 
   /** A watch reports only durable edits, so an event counts as a confirmation. */
   onApplied(edit: LocalEdit, board: string, seq: number): void {
-    edit.onApplied(board, seq);
+    edit.onApplied(board, seq, this.marks.eraOf(board)?.id);
     const outcome = edit.stage === "leading" ? seenApplied(edit) : undefined;
     if (outcome) void this.#finish(edit, outcome);
     else this.#owner.onChange(edit);
@@ -312,11 +325,16 @@ export class Outbox implements Names {
     const kept = (maySurvive ? former : former.slice(0, -1)).slice(-MAX_EARLIER_NAMES);
     const earlier = kept.map(({ earlier: _, ...name }) => name);
     const after = edit.boards.map((board) => this.seen(board));
+    for (const part of edit.parts) {
+      const era = edit.eras[part.board] ?? this.marks.eraOfPart(part);
+      if (era) edit.eras[part.board] = era;
+    }
     const name = {
       client: this.client,
       n: ++this.#lastN,
       at,
       after,
+      eras: edit.boards.map((board) => this.marks.eraOf(board)?.id),
       ...(earlier.length > 0 && { earlier }),
     };
     edit.name = name;
@@ -349,6 +367,8 @@ export class Outbox implements Names {
     const isPlain = edit.parts.length === 1 && edit.undoes === undefined && edit.guesses.size === 0;
     if (
       !isPlain ||
+      edit.isRevert() ||
+      (edit.hasIfSeq() && !this.#fleet.features.includes("ifSeq")) ||
       edit.needs.size + edit.unseen.size > 0 ||
       isMisdirected(this.#fleet, edit) ||
       !edit.awaited().every(nOf)
@@ -453,7 +473,8 @@ export class Outbox implements Names {
     if (denial) return this.#giveBack(edit, denial);
     let outcome = seenApplied(edit) ?? orphaned(edit, this.#versions);
     if (edit.guesses.size > 0) outcome ??= await this.#owner.correct(edit);
-    const successors = () => (edit.parts.length === 1 ? this.#pipelinesLedBy(edit)[0] : undefined);
+    const successors = () =>
+      edit.parts.length === 1 && !edit.isRevert() ? this.#pipelinesLedBy(edit)[0] : undefined;
     outcome ??= oversized(edit) ?? (await submit(fleet, this, edit, successors));
     if (outcome === undefined) return;
     await (isTaken && isDenial(outcome)
@@ -514,7 +535,10 @@ export class Outbox implements Names {
     // until the watch has brought the edits that made room for it.
     this.#owner.onChange(edit);
     for (const board of edit.boards) {
-      const caughtUp = this.#owner.caughtUp(board);
+      // Only the watch tells what a revert has done.
+      const caughtUp = edit.isRevert()
+        ? this.#owner.agreedAt(board, edit.seqs.get(board) ?? 0)
+        : this.#owner.caughtUp(board);
       if (caughtUp) await caughtUp;
     }
     this.#end(edit, explained);
@@ -522,11 +546,16 @@ export class Outbox implements Names {
 
   #remember(edit: LocalEdit, outcome: Outcome): void {
     for (const [board, seq] of Object.entries(outcome.status === "confirmed" ? outcome.seqs : {})) {
-      edit.onApplied(board, seq);
-      this.see(board, seq);
-      if (!this.#owner.statusOf(board) && this.#seen.claimQuestion(board))
+      // A board applies an attempt only in the era that it names.
+      const showsEra = board === edit.decider && edit.doubts.size === 1 && !edit.name?.earlier;
+      this.see(board, seq, showsEra && !this.marks.eraOf(board) ? edit.sentIn : undefined);
+      this.marks.renew(board, [seq]);
+      edit.onApplied(board, seq, this.marks.eraOf(board)?.id);
+      if (!this.#owner.statusOf(board) && this.marks.claimQuestion(board))
         void this.#learnEra(board);
     }
+    if (outcome.status === "rejected" && outcome.reason === "changed")
+      for (const part of edit.parts) if (part.board === outcome.board) this.marks.onChanged(part);
     const otherwise = outcome.status === "unknown" ? "unknown" : "not applied";
     for (const board of edit.boards)
       this.#versions.remember(board, edit.id, edit.seqs.get(board) ?? otherwise);

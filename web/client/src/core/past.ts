@@ -1,30 +1,33 @@
 import type {
+  BoardSide,
   Diff,
   DiffSide,
   HistoryFilter,
   HistoryPage,
   Moment,
-  Outcome,
   PastState,
-  Revert,
 } from "./api.ts";
 import type { Fleet } from "./fleet.ts";
-import { demand, json, pathOf, send, UNREACHABLE } from "./http.ts";
-import { ended } from "./wire.ts";
-
-/** Every attempt at a revert would get such an answer, so none has had an effect. */
-const LASTING_REASONS = ["not_possible", "too_large", "malformed", "forbidden", "no_such_route"];
+import { demand } from "./guards.ts";
+import { json, pathOf } from "./http.ts";
+import { noteEra, type Seen } from "./seen.ts";
+import { TesseraError } from "./wire.ts";
 
 /** The requests about a board's past, and those that compare states. */
 export class Past {
   readonly #fleet: Fleet;
+  readonly #seen: Seen;
 
-  constructor(fleet: Fleet) {
+  constructor(fleet: Fleet, seen: Seen) {
     this.#fleet = fleet;
+    this.#seen = seen;
   }
 
   async readAt(board: string, moment: Moment): Promise<PastState> {
-    return (await demand(this.#fleet, pathOf(board, "", moment))).json();
+    const era = await this.#eraOf(board);
+    const state: PastState = await (await demand(this.#fleet, pathOf(board, "", moment))).json();
+    this.#seen.seeUnlessPast(board, state.seq, era);
+    return state;
   }
 
   async readCsv(board: string, moment?: Moment): Promise<string> {
@@ -32,42 +35,34 @@ export class Past {
   }
 
   async findEdits<Op>(board: string, filter: HistoryFilter): Promise<HistoryPage<Op>> {
+    const era = this.#seen.eraOfSeq(board, filter.after ?? 0);
     const { events, next } = await (
-      await demand(this.#fleet, pathOf(board, "/history", filter))
+      await demand(this.#fleet, pathOf(board, "/history", { ...filter, era }))
     ).json();
-    return next === undefined ? { events } : { events, next };
+    if (next === undefined) return { events };
+    this.#seen.renew(board, [next]);
+    return { events, next };
   }
 
-  async diff<Op>(from: DiffSide, to: DiffSide): Promise<Diff<Op>> {
+  async diff<Op>(from: BoardSide, to: DiffSide): Promise<Diff<Op>> {
+    const era = await this.#eraOf(from.board);
     const { fromSeq, steps } = await (
       await demand(this.#fleet, "/v1/diffs", json("POST", { from, to }))
     ).json();
-    return { fromSeq, steps };
+    this.#seen.seeUnlessPast(from.board, fromSeq, era);
+    if (era === undefined) return { fromSeq, steps };
+    if (from.seq === undefined) for (const op of steps.flat()) noteEra(op, era);
+    return { fromSeq, steps, era };
   }
 
-  /** It has a name of its own, and is resent under that for as long as the patience lasts. */
-  async revert(board: string, revert: Revert): Promise<Outcome> {
-    const now = await this.#fleet.askWithRetries<{ time: number }>(board, { type: "ping" });
-    if (now.status !== "ok") return ended("failed", now);
-    const client = Array.from({ length: 4 }, () =>
-      Math.floor(this.#fleet.environment.random() * 2 ** 32).toString(36),
-    ).join("");
-    const body = { client, n: 1, at: now.time, ...revert };
-    const { answer, isInDoubt } = await send(
-      this.#fleet,
-      pathOf(board, "/revert"),
-      json("POST", body),
-    );
-    if (!("reason" in answer)) {
-      const confirmed = await answer.json().catch(() => undefined);
-      return confirmed
-        ? { status: "confirmed", seqs: confirmed.seqs }
-        : ended("unknown", UNREACHABLE);
-    }
-    if (answer.status === "rejected") {
-      return { status: "rejected", board, reason: answer.reason, message: answer.message, hit: [] };
-    }
-    const mayBeApplied = isInDoubt && !LASTING_REASONS.includes(answer.reason);
-    return ended(mayBeApplied ? "unknown" : "failed", answer);
+  /**
+   * The era is asked before a `seq` is, so after a restore in between that counts as the former
+   * era's, and matches nothing.
+   */
+  async #eraOf(board: string): Promise<string | undefined> {
+    const request = { type: "retention", board } as const;
+    const answer = await this.#fleet.askWithRetries<{ era?: string }>(board, request);
+    if (answer.status !== "ok") throw new TesseraError(answer);
+    return answer.era;
   }
 }

@@ -3,6 +3,7 @@ import { CatalogRequests } from "./catalog.ts";
 import { Credentials, type TokenSource } from "./credentials.ts";
 import type { Environment } from "./environment.ts";
 import { CLOSED, Fleet } from "./fleet.ts";
+import { guarded } from "./guards.ts";
 import { Leftovers } from "./leftovers.ts";
 import { LiveBoard } from "./live-board.ts";
 import type { LocalEdit } from "./local-edit.ts";
@@ -51,7 +52,8 @@ export class Session extends CatalogRequests implements Client {
   readonly readCsv: Client["readCsv"] = (board, moment) => this.#past.readCsv(board, moment);
   readonly findEdits: Client["findEdits"] = (board, filter) => this.#past.findEdits(board, filter);
   readonly diff: Client["diff"] = (from, to) => this.#past.diff(from, to);
-  readonly revert: Client["revert"] = (board, revert) => this.#past.revert(board, revert);
+  readonly revert: Client["revert"] = (board, { ifSeq, era, ...revert }) =>
+    this.edit({ board, ops: [], ifSeq, era, revert }).outcome;
 
   readonly #fleet: Fleet;
   readonly #past: Past;
@@ -87,7 +89,6 @@ export class Session extends CatalogRequests implements Client {
     super(fleet);
     this.subject = credentials.subject;
     this.#fleet = fleet;
-    this.#past = new Past(fleet);
     this.#store = store;
     const onOutcome = (edit: Edit, outcome: Outcome) =>
       tellEach(fleet.environment, this.#listeners, edit, outcome);
@@ -107,6 +108,7 @@ export class Session extends CatalogRequests implements Client {
       onOutcome,
       statusOf: (board) => this.#live(board)?.status(),
       caughtUp: (board) => this.#live(board)?.caughtUp(),
+      agreedAt: (board, seq) => this.#live(board)?.agreedAt(seq),
       showsGuessBesides: (board, edit) =>
         this.#live(board)?.replica.showsGuessBesides(edit) ?? true,
       correct,
@@ -118,6 +120,7 @@ export class Session extends CatalogRequests implements Client {
       olderEdits: (boards) => this.#leftovers.send(boards),
       predecessorsOn: () => [],
     });
+    this.#past = new Past(fleet, this.#outbox.marks);
     this.connection = fleet.connection;
     this.unanswered = this.#outbox.unanswered;
   }
@@ -185,6 +188,7 @@ export class Session extends CatalogRequests implements Client {
     const [refusal] = parts.flatMap(
       ({ board }) => refusalOf(board, this.#live(board)?.status()) ?? [],
     );
+    for (const part of parts) this.#live(part.board)?.noteEraOf(part.ops);
     const edit = this.#outbox.add(parts, refusal, relations);
     for (const { board } of parts) {
       const live = this.#live(board);
@@ -259,8 +263,8 @@ export class Session extends CatalogRequests implements Client {
     return () => this.#listeners.delete(listener);
   }
 
-  fetch(path: string, init?: RequestInit): Promise<Response> {
-    return this.#fleet.fetch(path, init);
+  async fetch(path: string, init?: RequestInit): Promise<Response> {
+    return this.#fleet.fetch(await guarded(this.#fleet, path, init), init);
   }
 
   close(): void {
@@ -286,9 +290,14 @@ export class Session extends CatalogRequests implements Client {
   }
 
   async #history<Op>(board: string, after: number, limit?: number): Promise<Applied<Op>[]> {
-    const request = { type: "history", board, after, limit } as const;
+    const era = this.#outbox.marks.eraOfSeq(board, after);
+    const request = { type: "history", board, after, limit, era } as const;
     const answer = await this.#fleet.askWithRetries<{ events: Applied<Op>[] }>(board, request);
     if (answer.status !== "ok") throw new TesseraError(answer);
+    this.#outbox.marks.renew(
+      board,
+      answer.events.map((it) => it.seq),
+    );
     return answer.events;
   }
 

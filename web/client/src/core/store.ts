@@ -96,6 +96,8 @@ export interface Name {
   readonly at: number;
   /** For each board, a `seq` from before the first attempt, where a search of history starts. */
   readonly after: readonly number[];
+  /** The eras of those. A name of an earlier release has none. */
+  readonly eras?: readonly (string | undefined)[];
   /**
    * The edit's earlier names that had an unanswered attempt. The survivor of a loss may yet apply
    * that attempt, so each request names them, and they are not settled.

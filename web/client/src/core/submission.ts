@@ -1,11 +1,13 @@
 import type { Applied, Outcome, Part } from "./api.ts";
+import { lackOf } from "./features.ts";
 import type { Fleet } from "./fleet.ts";
 import { searchHistory } from "./history-search.ts";
+import { postRevert } from "./http.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
 import { expiryOf, isTimelyAtServer, isVoterDown, learnSeq, MAX_AHEAD_MILLIS } from "./probes.ts";
 import type { Retries } from "./retry.ts";
-import { eraField } from "./seen.ts";
+import { type EraMark, eraField } from "./seen.ts";
 import { MAX_EARLIER_NAMES, type Name } from "./store.ts";
 import { displaced } from "./unsendable.ts";
 import {
@@ -45,6 +47,8 @@ export interface Names {
   /** The latest era of the board that the client knows. No copy from an earlier one is applied. */
   latestEraOf(board: string): string;
   onEraTold(board: string, era: string): void;
+  /** The eras of the numbers that the edit names by now. */
+  erasOf(edit: LocalEdit): Record<string, EraMark>;
   /** Whether the live copy of one of the edit's boards is stalled. */
   isStalled(edit: LocalEdit): boolean;
 }
@@ -74,26 +78,26 @@ export async function attempt(
   const earlier = name.earlier?.map((it) => ({ client: it.client, n: it.n }));
   const settled = names.settledFor(edit, name);
   const boards = Object.fromEntries(parts.map((part) => [part.board, part.ops]));
-  const request = {
-    client,
-    n,
-    at,
+  const ifSeq = parts.find((part) => part.ifSeq !== undefined)?.ifSeq;
+  const revert = parts[0]?.revert;
+  // Before format 14 a revert takes none of these.
+  const guards = (!revert || fleet.features.includes("revisions")) && {
     settled,
     sentIn: names.latestEraOf(edit.decider),
-    follows,
-    ifSeq: parts.find((part) => part.ifSeq !== undefined)?.ifSeq,
     retries: earlier,
-    era: eraField(edit.eras, edit.boards),
-    timeoutMs: ATTEMPT_MILLIS,
-    boards,
+    era: eraField(names.erasOf(edit), edit.boards),
   };
+  const request = { client, n, at, ifSeq, ...guards };
+  edit.sentIn = guards ? guards.sentIn : undefined;
   edit.doubts.add(sent);
-  const answer = await fleet.ask<Verdict>(
-    edit.decider,
-    { type: "edit", ...request },
-    retries,
-    edit.bytes,
-  );
+  const answer = revert
+    ? await postRevert(fleet, edit.decider, { ...request, ...revert }, () => edit.doubts.add({}))
+    : await fleet.ask<Verdict>(
+        edit.decider,
+        { type: "edit", ...request, follows, timeoutMs: ATTEMPT_MILLIS, boards },
+        retries,
+        edit.bytes,
+      );
   // A refusal says nothing about the other attempts.
   if (answer.status !== "unknown" && answer.status !== "confirmed") edit.doubts.delete(sent);
   return answer;
@@ -132,6 +136,12 @@ export async function submit(
   let mayOvertake = name === undefined;
 
   while (edit.stage === "leading") {
+    if (edit.hasIfSeq() && !fleet.features.includes("ifSeq")) {
+      const lack = await lackOf(fleet, "ifSeq");
+      if (lack && (!isRetryable(lack) || !hasPatience(lack) || fleet.closed))
+        return ended(edit.doubts.size > 0 ? "unknown" : "failed", lack);
+      continue;
+    }
     if (name === undefined) {
       const at = fleet.time();
       // A name is stored with the cluster's id, unless no server can tell that.

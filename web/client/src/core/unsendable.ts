@@ -1,8 +1,9 @@
 /** The reasons for which an edit ends at its turn, without being sent. */
 
-import type { Outcome } from "./api.ts";
+import type { Outcome, Part } from "./api.ts";
 import type { Fleet } from "./fleet.ts";
 import { awaitedBy, type LocalEdit } from "./local-edit.ts";
+import { numbersIn } from "./seen.ts";
 import { UNKNOWN_CLUSTER } from "./store.ts";
 import type { Versions } from "./versions.ts";
 import { type Cluster, ended, isRetryable, type Ok } from "./wire.ts";
@@ -57,6 +58,12 @@ export function displaced(edit: LocalEdit): Outcome | undefined {
   const [board = edit.decider] = edit.screens.keys();
   const message = "an earlier edit that was not shown may have moved what it names by an index";
   return { status: "rejected", board, reason: "changed", message, hit: [] };
+}
+
+/** JSON would turn such a number into null, which stands for no guard at all. */
+export function unguarded(parts: readonly Part[]): Outcome | undefined {
+  if (parts.flatMap(numbersIn).every(Number.isFinite)) return undefined;
+  return { status: "failed", reason: "malformed", message: "a seq or version is not a number" };
 }
 
 export function oversized(edit: LocalEdit): Outcome | undefined {

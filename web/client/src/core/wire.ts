@@ -45,6 +45,7 @@ export type Verdict =
 
 export interface Cluster {
   readonly id?: string;
+  readonly features?: readonly string[];
   readonly server: string;
   readonly servers: readonly Server[];
 }
@@ -86,6 +87,11 @@ export function isRetryable(answer: { readonly status: string }): answer is Deni
   readonly status: "refused" | "unknown";
 } {
   return answer.status === "refused" || answer.status === "unknown";
+}
+
+/** Whether another token may help. A revoked one is replaced like any other that is turned down. */
+export function isTokenProblem({ reason }: { readonly reason: string }): boolean {
+  return reason === "unauthorized" || reason === "revoked";
 }
 
 /** The outcome of an edit that is given up. */

@@ -19,6 +19,13 @@ export interface Row extends StoredEdit {
   readonly servers?: readonly string[];
 }
 
+/** A row's `subject` ends in this if a tab of an earlier release would misread it, and so must skip it. */
+export const GUARDED = "\u0000guarded";
+
+export function subjectOf({ subject }: Row): string {
+  return subject.endsWith(GUARDED) ? subject.slice(0, -GUARDED.length) : subject;
+}
+
 export interface Schema extends DBSchema {
   edits: { key: [shelf: string, id: number]; value: Row; indexes: { savedAt: number } };
 }

@@ -2,6 +2,7 @@ import type { IDBPDatabase, IDBPObjectStore } from "idb";
 import { type Home, type Name, type Store, type StoredEdit, TakenOver } from "../core/store.ts";
 import {
   belongsTo,
+  GUARDED,
   identityOf,
   keysOf,
   makerOf,
@@ -10,6 +11,7 @@ import {
   type Row,
   rangeOf,
   type Schema,
+  subjectOf,
 } from "./edit-rows.ts";
 import { randomId } from "./environment.ts";
 import { BROWSER_LIVENESS, type Liveness, type Takeover } from "./liveness.ts";
@@ -68,6 +70,8 @@ class Shelf implements Store {
   #idle: Promise<unknown> = Promise.resolve();
   /** The writes that wait for the next transaction, which gives an error for each that it refuses. */
   #batch: { writes: Write[]; refusals: Promise<Map<Write, Error>> } | undefined;
+  /** Whether it has had an edit with `ifSeq`. The later ones must not pass that. */
+  #isGuarded = false;
   #isClosed = false;
 
   constructor(name: string, tab: Tab, liveness: Liveness) {
@@ -254,10 +258,11 @@ class Shelf implements Store {
       origin = `${this.#id} ${edit.id}`,
       takenBy,
     } = this.#shelved.get(edit.id) ?? {};
+    this.#isGuarded ||= edit.parts.some((part) => part.ifSeq !== undefined);
     const row = {
       ...edit,
       shelf: this.#id,
-      subject: this.#subject ?? "",
+      subject: (this.#subject ?? "") + (this.#isGuarded ? GUARDED : ""),
       savedAt,
       origin,
       takenBy,
@@ -305,8 +310,8 @@ class Shelf implements Store {
     const shelves = await this.#transact("readonly", async (rows) => {
       const found: string[] = [];
       for (let cursor = await rows.openCursor(); cursor; ) {
-        const { shelf, subject } = cursor.value;
-        const isOthers = shelf !== this.#id && subject === this.#subject;
+        const { shelf } = cursor.value;
+        const isOthers = shelf !== this.#id && subjectOf(cursor.value) === this.#subject;
         const isFound = this.#mayTake(cursor.value);
         if (isFound) found.push(shelf);
         cursor = await cursor.continue(isOthers && !isFound ? undefined : [shelf, Infinity]);
@@ -323,7 +328,7 @@ class Shelf implements Store {
 
   #mayTake(row: Row): boolean {
     const isOthers = row.shelf !== this.#id && !this.#givenBack.has(row.origin);
-    return isOthers && row.subject === this.#subject && belongsTo(this.#home, row);
+    return isOthers && subjectOf(row) === this.#subject && belongsTo(this.#home, row);
   }
 }
 

@@ -71,6 +71,7 @@ export class ModelCluster {
   sequencer: ServerName | undefined;
   /** False for the servers of an earlier release. */
   knowsFollows = true;
+  features = ["past", "ifSeq", "undelete", "listing", "revisions"];
   /** How long an edit takes until it is ordered. By default, edits often pass each other. */
   orderMillis = () => 5 * this.#world.random();
   /** Where new connections to `http://balancer` go. */
@@ -247,6 +248,7 @@ export class ModelCluster {
     } else if (type === "cluster") {
       ok({
         id: this.id,
+        features: this.features,
         server: connection.server,
         servers: SERVERS.map((name) => ({ name, url: urlOf(name) })),
       });

@@ -3,7 +3,7 @@ import { hashOf, Sum } from "../hash.ts";
 import { explain, type Kind } from "./conflicts.ts";
 import { completed, Draft } from "./draft.ts";
 import { inverseOf, replacedBy } from "./inverse.ts";
-import { type Call, isQuayGuard, type Plan, type PlanOp, reusedBy } from "./plan.ts";
+import { type Call, isMadeFrom, isQuayGuard, type Plan, type PlanOp, reusedBy } from "./plan.ts";
 import { relianceOf } from "./reliance.ts";
 
 export const berthPlan: Model<Plan, PlanOp> = {
@@ -12,6 +12,7 @@ export const berthPlan: Model<Plan, PlanOp> = {
   explain,
   replacedBy,
   relianceOf,
+  isMadeFrom,
   isGuarded: (ops) =>
     ops.every(
       (op) =>

@@ -67,12 +67,25 @@ export function book(call: NewCall): PlanOp {
 
 /** Rejected as `changed` if someone else has written the call since it was read. */
 export function amend(call: Call, set: Amendment): PlanOp {
-  return { op: "amend", id: call.id, ifVersion: call.version, set };
+  return madeFrom(call, { op: "amend", id: call.id, ifVersion: call.version, set });
 }
 
 /** Rejected as `changed` if someone else has written the call since it was read. */
 export function cancel(call: Call): PlanOp {
-  return { op: "cancel", id: call.id, ifVersion: call.version };
+  return madeFrom(call, { op: "cancel", id: call.id, ifVersion: call.version });
+}
+
+/** The calls from which operations have taken their versions. */
+const sources = new WeakMap<PlanOp, Call>();
+
+function madeFrom(call: Call, op: PlanOp): PlanOp {
+  sources.set(op, call);
+  return op;
+}
+
+export function isMadeFrom(op: PlanOp, plan: Plan): boolean {
+  const call = sources.get(op);
+  return call !== undefined && plan.calls.get(call.id) === call;
 }
 
 /** Returns the amendment that turns one version of a call into another. */

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests about boards as wholes: labels, deletion, the listing, the feed and search. */
-record CatalogQueries(Queries queries, Environment environment) {
+record CatalogQueries(Queries queries, Features features, Environment environment) {
   /** A longer silence would be taken for a server's failure, so a wait is several requests. */
   private static final long MAX_WAIT_MILLIS = RetryingRequest.ATTEMPT_MILLIS;
 
@@ -21,9 +21,7 @@ record CatalogQueries(Queries queries, Environment environment) {
   private static final String ANY_BOARD = "";
 
   CompletableFuture<Map<String, String>> label(String board, String change) {
-    return queries
-        .http(board, "PATCH", "/v1/boards/" + board + "/labels", change)
-        .thenApply(it -> it.labels);
+    return change(board, "PATCH", "/labels?", change).thenApply(it -> it.labels);
   }
 
   static String labelsAsJson(Map<String, ? extends @Nullable String> labels) {
@@ -34,8 +32,52 @@ record CatalogQueries(Queries queries, Environment environment) {
     return Json.checked(json.toString(), '{');
   }
 
-  CompletableFuture<Void> order(String method, String board, String rest) {
-    return queries.http(board, method, "/v1/boards/" + board + rest, "").thenAccept(done -> {});
+  CompletableFuture<Retention> retain(String board, int days) {
+    return change(board, "PUT", "/retention?", "{\"retainDays\":" + days + '}')
+        .thenApply(Queries::retentionIn);
+  }
+
+  CompletableFuture<Void> delete(String board) {
+    return features
+        .requiring("undelete", () -> change(board, "DELETE", "?", ""))
+        .thenAccept(done -> {});
+  }
+
+  CompletableFuture<Void> undelete(String board) {
+    return change(board, "POST", "/undelete?", "").thenAccept(done -> {});
+  }
+
+  CompletableFuture<Void> purge(String board) {
+    return revision(board, "/v1/revision")
+        .thenCompose(
+            it -> queries.http(board, "DELETE", "/v1/boards/" + board + "?purge=true&" + it, ""))
+        .thenAccept(done -> {});
+  }
+
+  /** Every attempt names the revision from before the first, so none undoes a later change. */
+  private CompletableFuture<ServerMessage> change(
+      String board, String method, String rest, String body) {
+    String path = "/v1/boards/" + board;
+    return revision(board, path + "/revision")
+        .thenCompose(it -> queries.http(board, method, path + rest + it, body));
+  }
+
+  /**
+   * Gives the parameter with the present revision, which is empty before format 14. A board that
+   * has none gets one that is never valid, and the request's own answer says what is wrong.
+   */
+  private CompletableFuture<String> revision(String board, String path) {
+    return queries
+        .http(board, "GET", path, "")
+        .thenApply(answer -> "revision=" + answer.revision)
+        .exceptionallyCompose(
+            failure ->
+                switch (failure.getCause() instanceof TesseraException no ? no.reason() : "") {
+                  case "no_such_route", "not_possible" -> CompletableFuture.completedFuture("");
+                  case "no_such_board", "read_only" ->
+                      CompletableFuture.completedFuture("revision=0");
+                  default -> CompletableFuture.failedFuture(failure);
+                });
   }
 
   CompletableFuture<BoardPage> boards(BoardFilter filter) {
@@ -49,8 +91,8 @@ record CatalogQueries(Queries queries, Environment environment) {
     filter
         .labels()
         .forEach((name, value) -> path.append("&label=").append(encoded(name + ':' + value)));
-    return queries
-        .http(ANY_BOARD, "GET", path.toString(), "")
+    return features
+        .requiring("listing", () -> queries.http(ANY_BOARD, "GET", path.toString(), ""))
         .thenApply(
             page ->
                 new BoardPage(

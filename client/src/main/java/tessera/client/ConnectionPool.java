@@ -35,6 +35,7 @@ final class ConnectionPool implements ServerLink.Owner {
   final SessionRoutes routes;
   final RetryScheduler retries;
   final HttpSlots httpSlots = new HttpSlots();
+  final Features features = new Features(this);
   final Counters counters;
   final long patienceNanos;
 

@@ -8,8 +8,13 @@ import java.util.List;
  *
  * @param fromSeq the {@code seq} of the first state, as of which the steps are guarded
  * @param steps each a JSON array of operations. There are several only if one edit cannot hold them
+ * @param era that of the {@code seq} and the versions, for {@link Edit#seenIn}
  */
-public record Diff(long fromSeq, List<String> steps) {
+public record Diff(long fromSeq, List<String> steps, String era) {
+  public Diff(long fromSeq, List<String> steps) {
+    this(fromSeq, steps, "");
+  }
+
   /** One of the two states. Only the second may be something other than a board. */
   public static final class Side {
     private final String board;
@@ -48,6 +53,10 @@ public record Diff(long fromSeq, List<String> steps) {
 
     String board() {
       return board;
+    }
+
+    boolean isPresent() {
+      return !board.isEmpty() && json.equals(of(board).json);
     }
 
     /** The side as a request has it. */

@@ -1,8 +1,12 @@
 package tessera.client;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Operations on 1 to 8 boards, which are applied on all of them or on none. Immutable. */
 public final class Edit {
@@ -10,14 +14,25 @@ public final class Edit {
   private static final int MAX_CHARS = 256 << 10;
   private static final Pattern NEGATIVE_VERSION = Pattern.compile("\"ifVersion\"\\s*:\\s*-");
 
+  private static final Pattern VERSION = Pattern.compile("\"ifVersion\"\\s*:\\s*([0-9]{1,18})");
+  private static final long ANY_SEQ = -1;
+
+  /** What a revert has in place of operations, which its server works out. */
+  record Revert(long toSeq, boolean force) {}
+
   private final List<String> boards;
   private final String members;
+  private final long ifSeq;
+  private final Map<String, String> eras;
+  private final @Nullable Revert revert;
 
-  /** The field {@code ifSeq} with its comma, or empty. */
-  private final String guard;
-
-  private Edit(List<String> boards, String members, String guard) {
-    if (boards.size() > 1 && !guard.isEmpty()) {
+  private Edit(
+      List<String> boards,
+      String members,
+      long ifSeq,
+      Map<String, String> eras,
+      @Nullable Revert revert) {
+    if (boards.size() > 1 && ifSeq != ANY_SEQ) {
       throw new IllegalArgumentException("only an edit of one board can have ifSeq");
     }
     if (boards.size() > MAX_BOARDS || members.length() > MAX_CHARS) {
@@ -25,7 +40,16 @@ public final class Edit {
     }
     this.boards = boards;
     this.members = members;
-    this.guard = guard;
+    this.ifSeq = ifSeq;
+    this.eras = eras;
+    this.revert = revert;
+  }
+
+  /** The edit that {@link Session#revert} sends. */
+  public static Edit revert(String board, long toSeq, long ifSeq, boolean force) {
+    return new Edit(
+            List.of(board), member(board, "[]"), ANY_SEQ, Map.of(), new Revert(toSeq, force))
+        .ifSeq(ifSeq);
   }
 
   /**
@@ -34,7 +58,7 @@ public final class Edit {
    * @param opsJson a JSON array of the operations of the board's application
    */
   public static Edit on(String board, String opsJson) {
-    return new Edit(List.of(board), member(board, opsJson), "");
+    return new Edit(List.of(board), member(board, opsJson), ANY_SEQ, Map.of(), null);
   }
 
   /** This edit, with operations on one more board. */
@@ -43,7 +67,7 @@ public final class Edit {
       throw new IllegalArgumentException("an edit names each board once: " + board);
     }
     List<String> all = Stream.concat(boards.stream(), Stream.of(board)).sorted().toList();
-    return new Edit(all, members + ',' + member(board, opsJson), guard);
+    return new Edit(all, members + ',' + member(board, opsJson), ifSeq, eras, revert);
   }
 
   /**
@@ -53,11 +77,49 @@ public final class Edit {
     if (seq < 0) {
       throw new IllegalArgumentException("a seq is 0 or more");
     }
-    return new Edit(boards, members, ",\"ifSeq\":" + seq);
+    return new Edit(boards, members, seq, eras, revert);
   }
 
-  String guard() {
-    return guard;
+  /**
+   * This edit, whose versions and {@code ifSeq} on that board are of this era, as a snapshot or a
+   * diff gives it. A session knows the era of the numbers that it has handed out itself, so this is
+   * for those that were stored, or come from another session.
+   */
+  public Edit seenIn(String board, String era) {
+    var all = new HashMap<>(eras);
+    all.put(board, Json.eraId(era));
+    return new Edit(boards, members, ifSeq, Map.copyOf(all), revert);
+  }
+
+  /** Returns the era that the user has named for the board, or an empty string. */
+  String eraOn(String board) {
+    return eras.getOrDefault(board, "");
+  }
+
+  boolean hasIfSeq() {
+    return ifSeq != ANY_SEQ;
+  }
+
+  boolean isRevert() {
+    return revert != null;
+  }
+
+  /** The seqs and versions that it names, on any of its boards. */
+  List<Long> numbers() {
+    return LongStream.concat(
+            LongStream.of(ifSeq, revert == null ? ANY_SEQ : revert.toSeq()),
+            VERSION.matcher(members).results().mapToLong(it -> Long.parseLong(it.group(1))))
+        .filter(it -> it >= 0)
+        .boxed()
+        .toList();
+  }
+
+  /** The fields that say what it does, each after a comma. */
+  String fields() {
+    String guard = hasIfSeq() ? ",\"ifSeq\":" + ifSeq : "";
+    return revert == null
+        ? guard + ",\"boards\":{" + members + '}'
+        : guard + ",\"toSeq\":" + revert.toSeq() + ",\"force\":" + revert.force();
   }
 
   /**
@@ -78,7 +140,7 @@ public final class Edit {
    * would then mean another edit's {@code seq}.
    */
   boolean mayFollow() {
-    return boards.size() == 1 && !NEGATIVE_VERSION.matcher(members).find();
+    return boards.size() == 1 && revert == null && !NEGATIVE_VERSION.matcher(members).find();
   }
 
   private static String member(String board, String opsJson) {

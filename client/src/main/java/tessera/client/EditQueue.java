@@ -136,14 +136,11 @@ final class EditQueue {
   }
 
   void onEraTold(String board, String era) {
+    seen.markOf(board).onEraTold(eraOf(board), era);
     if (toldEras.size() == SeenSeqs.MAX_BOARDS) {
       toldEras.clear();
     }
     toldEras.put(board, era);
-    SeenEra shown = seen.markOf(board).era();
-    if (shown != null) {
-      shown.isOver = !shown.id.equals(era);
-    }
   }
 
   long nextTicket() {

@@ -53,6 +53,10 @@ final class EditSubmission extends RetryingRequest {
 
   private long atMillis;
 
+  /** The era that the latest attempt has named as {@code sentIn}. */
+  private String sentIn = "";
+
+  private boolean hasSoughtFeatures;
   private boolean isRestamped;
   private boolean wasUnanswered;
 
@@ -69,6 +73,9 @@ final class EditSubmission extends RetryingRequest {
   /** For each board, a seq from before the first attempt, at which a history search can start. */
   private final long[] seqsBefore;
 
+  /** The eras of those. */
+  private final @Nullable SeenEra[] erasBefore;
+
   /** For each board, the era in which the edit was made. It says what the edit's versions mean. */
   private final @Nullable SeenEra[] eras;
 
@@ -80,9 +87,14 @@ final class EditSubmission extends RetryingRequest {
     this.done = done;
     this.ticket = edits.nextTicket();
     this.seqsBefore = new long[edit.boards().size()];
+    this.erasBefore = new SeenEra[seqsBefore.length];
     this.eras = new SeenEra[seqsBefore.length];
     for (int i = 0; i < eras.length; i++) {
-      eras[i] = edits.seen.markOf(edit.boards().get(i)).era();
+      String id = edit.boards().get(i);
+      eras[i] =
+          edit.eraOn(id).isEmpty()
+              ? edits.seen.markOf(id).eraOf(edit)
+              : new SeenEra(edit.eraOn(id), SeenEra.WHOLE);
     }
   }
 
@@ -109,7 +121,32 @@ final class EditSubmission extends RetryingRequest {
   }
 
   boolean mayFollow() {
-    return edit.mayFollow();
+    return edit.mayFollow() && (!edit.hasIfSeq() || pool.features.isKnown(Features.IF_SEQ));
+  }
+
+  /** An edit with {@code ifSeq} waits until its cluster is known to heed that. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Its failure becomes the outcome.
+  void send() {
+    if (!edit.hasIfSeq() || hasSoughtFeatures) {
+      super.send();
+      return;
+    }
+    hasSoughtFeatures = true;
+    pool.features
+        .seek(edit.isRevert() ? Features.REVISIONS : Features.IF_SEQ)
+        .whenComplete(
+            (unused, failure) -> {
+              if (pool.features.isKnown(Features.IF_SEQ)) {
+                send();
+              } else {
+                TesseraException no =
+                    failure != null && failure.getCause() instanceof TesseraException cause
+                        ? cause
+                        : Features.lack();
+                giveUp(no.reason(), String.valueOf(no.getMessage()));
+              }
+            });
   }
 
   /** Called once, when every earlier edit of its boards has an outcome. */
@@ -184,7 +221,7 @@ final class EditSubmission extends RetryingRequest {
 
   /** After a setback the edit goes alone, as a probe. */
   private boolean mayBeFollowed() {
-    return orderedBoards.size() == 1 && setbacks() == 0;
+    return orderedBoards.size() == 1 && setbacks() == 0 && !edit.isRevert();
   }
 
   private boolean isInDoubt() {
@@ -233,42 +270,47 @@ final class EditSubmission extends RetryingRequest {
   @Override
   public void transmit(Environment.Connection connection, long ref, long serverMillis) {
     sentNanos = pool.environment.nanos();
-    connection.send(toRequest(ref, serverMillis, 0));
+    if (edit.isRevert()) {
+      connection.http(
+          ref, "POST", "/v1/boards/" + board + "/revert", '{' + fields(serverMillis, 0));
+    } else {
+      connection.send(toRequest(ref, serverMillis, 0));
+    }
   }
 
-  /** Numbers and stamps the edit, unless an earlier attempt has. */
   String toRequest(long ref, long serverMillis, long follows) {
+    return "{\"type\":\"edit\",\"ref\":" + ref + ',' + fields(serverMillis, follows);
+  }
+
+  /** Returns the rest of a request. It numbers and stamps the edit, unless an earlier one has. */
+  private String fields(long serverMillis, long follows) {
     if (n == 0) {
       n = edits.numbering.next(boards());
       atMillis = serverMillis;
-      if (earlierTries.isEmpty()) {
-        for (int i = 0; i < seqsBefore.length; i++) {
-          seqsBefore[i] = edits.seen.markOf(boards().get(i)).seq();
-        }
+      for (int i = 0; earlierTries.isEmpty() && i < seqsBefore.length; i++) {
+        SeenSeqs.Mark mark = edits.seen.markOf(boards().get(i));
+        seqsBefore[i] = mark.seq();
+        erasBefore[i] = mark.era();
+        eras[i] = eras[i] != null ? eras[i] : mark.eraOf(edit);
       }
     }
-    return "{\"type\":\"edit\",\"ref\":"
-        + ref
-        + ",\"client\":\""
-        + edits.client
-        + "\",\"n\":"
-        + n
-        + ",\"at\":"
-        + atMillis
+    String name = "\"client\":\"" + edits.client + "\",\"n\":" + n + ",\"at\":" + atMillis;
+    if (edit.isRevert() && !pool.features.isKnown(Features.REVISIONS)) {
+      return name + edit.fields() + '}';
+    }
+    sentIn = edits.eraOf(decider());
+    return name
         + ",\"settled\":"
         + edits.numbering.settled(boards())
         + (follows == 0 ? "" : ",\"follows\":" + follows)
         + (earlierTries.isEmpty() ? "" : retriesField())
-        + edit.guard()
         + eraField()
         + ",\"sentIn\":\""
-        + edits.eraOf(decider())
+        + sentIn
         + '"'
-        + ",\"timeoutMs\":"
-        + ATTEMPT_MILLIS
-        + ",\"boards\":{"
-        + edit.members()
-        + "}}";
+        + (edit.isRevert() ? "" : ",\"timeoutMs\":" + ATTEMPT_MILLIS)
+        + edit.fields()
+        + '}';
   }
 
   private String eraField() {
@@ -358,6 +400,9 @@ final class EditSubmission extends RetryingRequest {
     wasUnanswered = false;
     earlyDoubts = 0;
     if (!answer.reason.equals("held") && !answer.reason.equals("aborted")) {
+      if (answer.reason.equals("changed") && boards().contains(answer.board)) {
+        edits.seen.markOf(answer.board).onChanged(edit);
+      }
       finish(new Outcome.Rejected(answer.board, answer.seq, answer.reason, answer.message));
       return;
     }
@@ -423,7 +468,7 @@ final class EditSubmission extends RetryingRequest {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The search never fails: it answers Unknown.
   private void searchHistory(ServerLink link, ServerMessage expiry) {
-    var search = new HistorySearch(edits, link.subject(), allNumbers(), eras);
+    var search = new HistorySearch(edits, link.subject(), allNumbers(), erasBefore);
     link.refreshTime(unused -> {});
     Pipeline pipeline = orderedBoards.size() == 1 ? edits.pipelineOf(board) : null;
     if (pipeline != null) {
@@ -488,7 +533,13 @@ final class EditSubmission extends RetryingRequest {
     edits.numbering.settle(boards(), n);
     if (outcome instanceof Outcome.Confirmed confirmed) {
       for (String id : boards()) {
-        edits.queries.onConfirmed(id, confirmed.seqs().getOrDefault(id, 0L));
+        // A board applies an attempt only in the era that it names.
+        boolean showsEra =
+            id.equals(decider()) && !wasUnanswered && earlyDoubts <= 1 && earlierTries.isEmpty();
+        edits.queries.onConfirmed(
+            id,
+            confirmed.seqs().getOrDefault(id, 0L),
+            showsEra && edits.seen.markOf(id).era() == null ? sentIn : "");
       }
     }
     edits.leaveQueues(this);

@@ -14,6 +14,8 @@ public sealed interface Event {
    * The whole board, which replaces the watcher's copy. A read gives one too.
    *
    * @param app it and the labels are empty, except in a read from a cluster that has labels
+   * @param era that of its {@code seq} and versions, for {@link Edit#seenIn}. It is empty if the
+   *     server is too old to tell
    */
   record Snapshot(
       String board,
@@ -23,8 +25,21 @@ public sealed interface Event {
       String state,
       String pending,
       String app,
-      Map<String, String> labels)
+      Map<String, String> labels,
+      String era)
       implements Event {
+    public Snapshot(
+        String board,
+        long seq,
+        String hash,
+        long view,
+        String state,
+        String pending,
+        String app,
+        Map<String, String> labels) {
+      this(board, seq, hash, view, state, pending, app, labels, "");
+    }
+
     public Snapshot(String board, long seq, String hash, long view, String state, String pending) {
       this(board, seq, hash, view, state, pending, "", Map.of());
     }

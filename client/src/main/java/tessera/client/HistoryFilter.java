@@ -50,6 +50,10 @@ public final class HistoryFilter {
     return with("after", seq);
   }
 
+  long after() {
+    return Long.parseLong(parameters.getOrDefault("after", "0"));
+  }
+
   /** The most edits in a page; 1,000 by default. */
   public HistoryFilter limit(int edits) {
     return with("limit", edits);

@@ -141,7 +141,7 @@ final class HistorySearch {
       return CompletableFuture.failedFuture(failure);
     }
     return queries
-        .retention(board, "GET", "")
+        .retention(board)
         .thenCompose(
             kept ->
                 kept.oldestSeq() - 1 > afterSeq

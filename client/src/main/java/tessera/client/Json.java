@@ -1,6 +1,7 @@
 package tessera.client;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -11,7 +12,17 @@ import tools.jackson.core.io.JsonStringEncoder;
 final class Json {
   private static final int MAX_ID_CHARS = 64;
 
+  static final Pattern ERA = Pattern.compile("[0-9a-z.-]*");
+
   private Json() {}
+
+  /** An era is sent without escaping. */
+  static String eraId(String era) {
+    if (!ERA.matcher(era).matches()) {
+      throw new IllegalArgumentException("not the id of an era: " + era);
+    }
+    return era;
+  }
 
   static String boardId(String id) {
     boolean valid = !id.isEmpty() && id.length() <= MAX_ID_CHARS;

@@ -1,33 +1,26 @@
 package tessera.client;
 
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** Sends the requests about a board's past, and those that compare states. */
 final class PastQueries {
-  /** Every attempt at a revert would get such an answer, so none has had an effect. */
-  private static final Set<String> LASTING_REASONS =
-      Set.of(
-          "not_possible", "too_large", "malformed", "forbidden", "unknown_field", "no_such_route");
-
-  /** These say only that the last attempt has had none. */
-  private static final Set<String> PASSING_REASONS =
-      Set.of("gone", "no_such_board", "unauthorized");
+  private static final String PAST = "past";
 
   private final ConnectionPool pool;
   private final Queries queries;
-  private final String client;
-  private long reverts;
+  private final SeenSeqs seen;
 
-  PastQueries(String session, ConnectionPool pool, Queries queries) {
+  PastQueries(ConnectionPool pool, Queries queries, SeenSeqs seen) {
     this.pool = pool;
     this.queries = queries;
-    this.client = session + ".revert";
+    this.seen = seen;
   }
 
   CompletableFuture<PastState> readAt(String board, String condition) {
-    return get(board, "?" + condition)
+    return inEra(board, () -> get(board, "?" + condition), it -> it.seq)
         .thenApply(it -> new PastState(it.board, it.app, it.seq, it.hash, it.timeMillis, it.state));
   }
 
@@ -36,60 +29,57 @@ final class PastQueries {
   }
 
   CompletableFuture<HistoryFilter.Page> history(String board, HistoryFilter filter) {
-    return get(board, "/history?" + filter)
+    return get(board, "/history?" + filter + queries.eraParameter(board, filter.after()))
         .thenApply(
-            page ->
-                new HistoryFilter.Page(
-                    page.parts.stream().map(ServerMessage::toApplied).toList(),
-                    page.nextSeq < 0 ? OptionalLong.empty() : OptionalLong.of(page.nextSeq)));
+            page -> {
+              seen.markOf(board).renew(page.nextSeq);
+              return new HistoryFilter.Page(
+                  page.parts.stream().map(ServerMessage::toApplied).toList(),
+                  page.nextSeq < 0 ? OptionalLong.empty() : OptionalLong.of(page.nextSeq));
+            });
   }
 
   CompletableFuture<Diff> diff(Diff.Side from, Diff.Side to) {
+    String board = from.board();
+    String body = "{\"from\":" + from + ",\"to\":" + to + '}';
+    return inEra(board, () -> queries.http(board, "POST", "/v1/diffs", body), it -> it.fromSeq)
+        .thenApply(
+            answer -> {
+              if (from.isPresent()) {
+                seen.markOf(board).renewAll(answer.era);
+              }
+              return new Diff(answer.fromSeq, answer.steps, answer.era);
+            });
+  }
+
+  /**
+   * Gives an answer the era of its seq. That is asked first, so after a restore in between the seq
+   * counts as the former era's, and matches nothing.
+   */
+  private CompletableFuture<ServerMessage> inEra(
+      String board,
+      Supplier<CompletableFuture<ServerMessage>> request,
+      ToLongFunction<ServerMessage> seq) {
     return queries
-        .http(from.board(), "POST", "/v1/diffs", "{\"from\":" + from + ",\"to\":" + to + '}')
-        .thenApply(answer -> new Diff(answer.fromSeq, answer.steps));
-  }
-
-  CompletableFuture<Outcome> revert(String board, long toSeq, long ifSeq, boolean force) {
-    long n = ++reverts;
-    var attempts = new int[1];
-    Query.Question ping = (to, ref) -> to.send("{\"type\":\"ping\",\"ref\":" + ref + '}');
-    return Query.ask(Query.Persistence.WHILE_PATIENT, pool, board, ping)
+        .era(board)
         .thenCompose(
-            now -> {
-              String body =
-                  "{\"client\":\"%s\",\"n\":%s,\"at\":%s,\"toSeq\":%s,\"ifSeq\":%s,\"force\":%s}"
-                      .formatted(client, n, now.timeMillis, toSeq, ifSeq, force);
-              Query.Question post =
-                  (to, ref) -> {
-                    attempts[0]++;
-                    to.http(ref, "POST", "/v1/boards/" + board + "/revert", body);
-                  };
-              return Query.askByHttp(Query.Persistence.WHILE_PATIENT, pool, board, board, post);
-            })
-        .handle(
-            (answer, failure) ->
-                failure == null ? outcomeOf(answer) : outcomeOf(failure, attempts[0]));
-  }
-
-  private Outcome outcomeOf(ServerMessage answer) {
-    if (!answer.status.equals("confirmed")) {
-      return new Outcome.Rejected(answer.board, answer.seq, answer.reason, answer.message);
-    }
-    answer.seqs.forEach(queries::onConfirmed);
-    return new Outcome.Confirmed(0, answer.seqs);
-  }
-
-  private static Outcome outcomeOf(Throwable failure, int attempts) {
-    return failure.getCause() instanceof TesseraException no
-            && (attempts == 0
-                || LASTING_REASONS.contains(no.reason())
-                || (attempts == 1 && PASSING_REASONS.contains(no.reason())))
-        ? new Outcome.Failed(no.reason(), String.valueOf(no.getMessage()))
-        : new Outcome.Unknown(String.valueOf(failure.getMessage()));
+            era ->
+                request
+                    .get()
+                    .thenApply(
+                        answer -> {
+                          answer.era = era;
+                          SeenSeqs.Mark mark = seen.markOf(board);
+                          SeenEra known = mark.era();
+                          if (known == null || known.id.equals(era) || !known.follows(era)) {
+                            mark.raise(seq.applyAsLong(answer), era);
+                          }
+                          return answer;
+                        }));
   }
 
   private CompletableFuture<ServerMessage> get(String board, String rest) {
-    return queries.http(board, "GET", "/v1/boards/" + board + rest, "");
+    return pool.features.requiring(
+        PAST, () -> queries.http(board, "GET", "/v1/boards/" + board + rest, ""));
   }
 }

@@ -45,7 +45,7 @@ final class Queries {
                 throw new TesseraException(
                     "not_possible", "the server is too old to give a SHA-256");
               }
-              return new ProvenSnapshot(snapshot(answer), answer.sha256);
+              return new ProvenSnapshot(handOut(snapshot(answer)), answer.sha256);
             });
   }
 
@@ -55,28 +55,42 @@ final class Queries {
     }
     SeenSeqs.Mark mark = seen.markOf(board);
     long atLeast = Math.max(seq, mark.seq());
-    return read(board, ",\"atLeast\":" + atLeast + eraField(mark.eraOf(atLeast)));
+    return read(board, ",\"atLeast\":" + atLeast + eraField(mark.presentEraOf(atLeast)));
   }
 
   static String eraField(String era) {
     return era.isEmpty() ? "" : ",\"era\":\"" + era + '"';
   }
 
-  /** Notes a confirmed seq. A confirmation names no era, so after a jump the board is asked. */
-  void onConfirmed(String board, long seq) {
+  /** Notes a state that the user has asked for, and takes numbers from now on. */
+  Event.Snapshot handOut(Event.Snapshot state) {
+    seen.markOf(state.board()).renewAll(state.era());
+    return state;
+  }
+
+  /**
+   * Notes a confirmed seq. A confirmation names no era, so after a jump the board is asked.
+   *
+   * @param era is empty unless the edit shows in which era it was applied
+   */
+  void onConfirmed(String board, long seq, String era) {
     SeenSeqs.Mark mark = seen.markOf(board);
-    mark.raise(seq);
+    mark.raise(seq, era);
+    mark.renew(seq);
     if (mark.claimQuestion() && seen.knows(board)) {
       SeenEra former = mark.era();
-      askEra(board, era -> mark.raise(seq, mark.era() == former ? era : ""));
+      askEra(board, told -> mark.raise(seq, mark.era() == former ? told : ""));
     }
   }
 
   /** Tells the board's present era, unless its servers do not say. */
   @SuppressWarnings("FutureReturnValueIgnored") // Without an answer, numbers go without an era.
   void askEra(String board, Consumer<String> told) {
-    http(board, "GET", "/v1/boards/" + board + "/retention", "")
-        .thenAccept(answer -> told.accept(answer.era));
+    era(board).thenAccept(told);
+  }
+
+  CompletableFuture<String> era(String board) {
+    return http(board, "GET", "/v1/boards/" + board + "/retention", "").thenApply(it -> it.era);
   }
 
   /**
@@ -114,24 +128,42 @@ final class Queries {
         .thenApply(
             cut ->
                 cut.parts.stream()
-                    .collect(Collectors.toUnmodifiableMap(part -> part.board, this::snapshot)));
+                    .collect(
+                        Collectors.toUnmodifiableMap(
+                            part -> part.board, part -> handOut(snapshot(part)))));
+  }
+
+  /** Returns the parameter that keeps a history from going on after another era's seq. */
+  String eraParameter(String board, long after) {
+    String era = after <= 0 ? "" : seen.markOf(board).eraOf(after);
+    return era.isEmpty() ? "" : "&era=" + era;
   }
 
   CompletableFuture<List<Event.Applied>> history(String board, long after, int limit) {
+    return history(board, after, limit, "");
+  }
+
+  CompletableFuture<List<Event.Applied>> history(
+      String board, long after, int limit, String eraParameter) {
     String path = "/v1/boards/" + board + "/history?after=" + after + "&limit=" + limit;
-    return http(board, "GET", path, "")
+    return http(board, "GET", path + eraParameter, "")
         .thenApply(
             page -> {
               page.parts.forEach(edit -> seen.markOf(board).raise(edit.seq));
+              if (!page.parts.isEmpty()) {
+                seen.markOf(board).renew(page.parts.get(page.parts.size() - 1).seq);
+              }
               return page.parts.stream().map(ServerMessage::toApplied).toList();
             });
   }
 
-  CompletableFuture<Retention> retention(String board, String method, String body) {
-    return http(board, method, "/v1/boards/" + board + "/retention", body)
-        .thenApply(
-            answer ->
-                new Retention((int) answer.retainDays, answer.oldestSeq, answer.oldestStateSeq));
+  CompletableFuture<Retention> retention(String board) {
+    return http(board, "GET", "/v1/boards/" + board + "/retention", "")
+        .thenApply(Queries::retentionIn);
+  }
+
+  static Retention retentionIn(ServerMessage answer) {
+    return new Retention((int) answer.retainDays, answer.oldestSeq, answer.oldestStateSeq);
   }
 
   CompletableFuture<Void> createBoard(String board, BoardSpec spec) {

@@ -14,6 +14,8 @@ final class SeenSeqs {
     private long seq;
     private @Nullable SeenEra era;
 
+    private @Nullable ReusedNumbers reused;
+
     /** The seq at which the session last asked for the era. */
     private long askedSeq;
 
@@ -26,15 +28,52 @@ final class SeenSeqs {
       return era;
     }
 
-    /** Returns the id of the era in which the session has seen that seq, or an empty string. */
-    String eraOf(long seen) {
+    /** Returns the id of its era if the session has seen that seq in it, or an empty string. */
+    String presentEraOf(long seen) {
       return era != null && seen <= era.seq ? era.id : "";
+    }
+
+    /** Returns the id of the era from which the user has that seq, or an empty string. */
+    String eraOf(long seen) {
+      return reused != null && reused.includes(seen) ? reused.era().id : presentEraOf(seen);
+    }
+
+    /** Returns the era from which the user has the numbers that this edit names. */
+    @Nullable SeenEra eraOf(Edit edit) {
+      // A user's app may name versions in a way of its own.
+      return reused != null
+              && (edit.numbers().isEmpty() || edit.numbers().stream().anyMatch(reused::includes))
+          ? reused.era()
+          : era;
+    }
+
+    /** The user has been told that the edit's numbers do not match, and will look again. */
+    void onChanged(Edit edit) {
+      if (reused != null && edit.numbers().isEmpty()) {
+        reused = null;
+      } else if (reused != null) {
+        edit.numbers().forEach(reused::renew);
+      }
+    }
+
+    /** Notes that the user knows what this number means now. */
+    void renew(long number) {
+      if (reused != null) {
+        reused.renew(number);
+      }
+    }
+
+    /** Notes that the user has read the board anew, in this era. */
+    void renewAll(String eraId) {
+      if (era != null && era.id.equals(eraId)) {
+        reused = null;
+      }
     }
 
     /** Notes a seq that has come without its era. */
     void raise(long to) {
       seq = Math.max(seq, to);
-      if (era != null && !era.isOver && to > era.seq && to - era.seq < SeenEra.LEAST_JUMP) {
+      if (era != null && to > era.seq && to - era.seq < SeenEra.LEAST_JUMP) {
         era.seq = to;
       }
     }
@@ -44,12 +83,27 @@ final class SeenSeqs {
       if (era != null && era.id.equals(eraId)) {
         era.seq = Math.max(era.seq, to);
       } else if (!eraId.isEmpty()) {
-        if (era != null && era.seq == seq && !era.follows(eraId)) {
-          seq = 0; // The numbers of an era that the board has left say nothing about the new one.
+        if (era != null && !era.follows(eraId)) {
+          reused = ReusedNumbers.after(reused, era, eraId);
+          if (era.seq == seq) {
+            // The numbers of an era that the board has left say nothing about the new one.
+            seq = 0;
+          }
         }
         era = new SeenEra(eraId, to);
       }
       raise(to);
+    }
+
+    /** Notes that the board has gone on in another era than the one that an edit has named. */
+    void onEraTold(String named, String told) {
+      SeenEra left = era != null ? era : new SeenEra(named, seq);
+      if (!left.follows(told)) {
+        long shared = Math.min(seq, left.sharedWith(told));
+        reused = era == null ? reused : ReusedNumbers.after(reused, left, told);
+        seq = shared;
+        era = new SeenEra(told, shared);
+      }
     }
 
     /** Says, once for each jump of seq, that the board may be in an era which is not known yet. */
@@ -63,6 +117,7 @@ final class SeenSeqs {
     void forget() {
       seq = 0;
       era = null;
+      reused = null;
       askedSeq = 0;
     }
   }

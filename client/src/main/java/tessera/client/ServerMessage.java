@@ -8,13 +8,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import tools.jackson.core.JsonToken;
 
 /** A parsed answer or event from a server. Absent fields keep their defaults. */
 final class ServerMessage {
-  private static final Pattern ERA = Pattern.compile("[0-9a-z.-]+");
-
   String type = "";
   long ref;
   String status = "ok";
@@ -68,6 +65,9 @@ final class ServerMessage {
   boolean isSettled;
   boolean isTruncated;
 
+  long revision;
+  List<String> features = List.of();
+
   String name = "";
   String url = "";
 
@@ -98,7 +98,7 @@ final class ServerMessage {
   }
 
   Event.Snapshot toSnapshot() {
-    return new Event.Snapshot(board, seq, hash, view, state, pending, app, labels);
+    return new Event.Snapshot(board, seq, hash, view, state, pending, app, labels, era);
   }
 
   Event.Applied toApplied() {
@@ -165,6 +165,8 @@ final class ServerMessage {
       case "call" -> call = in.verbatim();
       case "settled" -> isSettled = in.flag();
       case "truncated" -> isTruncated = in.flag();
+      case "revision" -> revision = in.integer();
+      case "features" -> features = strings(in);
       case "name" -> name = in.string();
       case "url" -> url = in.string();
       case "events", "servers", "matches" -> parts = objects(in);
@@ -181,7 +183,7 @@ final class ServerMessage {
 
   /** An era is sent back without escaping. */
   private static String eraIn(String text) {
-    return ERA.matcher(text).matches() ? text : "";
+    return Json.ERA.matcher(text).matches() ? text : "";
   }
 
   private static List<ServerMessage> objects(JsonInput in) {

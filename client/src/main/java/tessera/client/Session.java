@@ -53,8 +53,8 @@ public final class Session implements AutoCloseable {
     this.pool = pool;
     this.onClose = onClose;
     this.queries = new Queries(pool, seen);
-    this.past = new PastQueries(id, pool, queries);
-    this.catalog = new CatalogQueries(queries, pool.environment);
+    this.past = new PastQueries(pool, queries, seen);
+    this.catalog = new CatalogQueries(queries, pool.features, pool.environment);
     this.edits = new EditQueue(id, pool, queries, seen);
   }
 
@@ -138,7 +138,7 @@ public final class Session implements AutoCloseable {
    */
   public CompletableFuture<Event.Snapshot> read(String board) {
     Json.boardId(board);
-    return query(() -> queries.read(board));
+    return query(() -> queries.read(board).thenApply(queries::handOut));
   }
 
   /** Works like {@link #read}, and has the server compute the SHA-256 of the state. */
@@ -154,7 +154,7 @@ public final class Session implements AutoCloseable {
    */
   public CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
     Json.boardId(board);
-    return query(() -> queries.readAtLeast(board, seq));
+    return query(() -> queries.readAtLeast(board, seq).thenApply(queries::handOut));
   }
 
   /**
@@ -171,7 +171,7 @@ public final class Session implements AutoCloseable {
   /** Up to {@code limit} of the edits that follow {@code after}. */
   public CompletableFuture<List<Event.Applied>> history(String board, long after, int limit) {
     Json.boardId(board);
-    return query(() -> queries.history(board, after, limit));
+    return query(() -> queries.history(board, after, limit, queries.eraParameter(board, after)));
   }
 
   /** Gives a page of the edits that pass a filter. */
@@ -208,26 +208,24 @@ public final class Session implements AutoCloseable {
 
   /**
    * Puts a board back as it was at {@code toSeq}, in one edit that is rejected as {@code changed}
-   * unless the board is at {@code ifSeq}. That edit is not among the session's ordered ones, and
-   * has an id of its own.
+   * unless the board is at {@code ifSeq}. It is an {@link #edit} like any other.
    *
    * @param force whether to go on although a move, or over 100,000 edits, lie between
    */
   public CompletableFuture<Outcome> revert(String board, long toSeq, long ifSeq, boolean force) {
-    Json.boardId(board);
-    return query(() -> past.revert(board, toSeq, ifSeq, force));
+    return edit(Edit.revert(board, toSeq, ifSeq, force));
   }
 
   /** Tells for how long the board's history is kept, and where it begins. */
   public CompletableFuture<Retention> retention(String board) {
     Json.boardId(board);
-    return query(() -> queries.retention(board, "GET", ""));
+    return query(() -> queries.retention(board));
   }
 
   /** Has the board's edits kept for so many days, which needs an admin token. */
   public CompletableFuture<Retention> retain(String board, int days) {
     Json.boardId(board);
-    return query(() -> queries.retention(board, "PUT", "{\"retainDays\":" + days + '}'));
+    return query(() -> catalog.retain(board, days));
   }
 
   /**
@@ -252,18 +250,18 @@ public final class Session implements AutoCloseable {
    */
   public CompletableFuture<Void> delete(String board) {
     Json.boardId(board);
-    return query(() -> catalog.order("DELETE", board, ""));
+    return query(() -> catalog.delete(board));
   }
 
   public CompletableFuture<Void> undelete(String board) {
     Json.boardId(board);
-    return query(() -> catalog.order("POST", board, "/undelete"));
+    return query(() -> catalog.undelete(board));
   }
 
   /** Erases a board and its history for good. It takes an admin. */
   public CompletableFuture<Void> purge(String board) {
     Json.boardId(board);
-    return query(() -> catalog.order("DELETE", board, "?purge=true"));
+    return query(() -> catalog.purge(board));
   }
 
   /** Lists one page of the boards that the token may read. */
@@ -305,7 +303,7 @@ public final class Session implements AutoCloseable {
    * listener that throws ends its watch too, as {@code listener_failed}.
    */
   public Watch watch(String board, Consumer<Event> listener) {
-    return subscribe(board, Subscription.FROM_SNAPSHOT, listener);
+    return subscribe(board, Subscription.FROM_SNAPSHOT, "", listener);
   }
 
   /**
@@ -313,10 +311,15 @@ public final class Session implements AutoCloseable {
    * snapshot.
    */
   public Watch watch(String board, long after, Consumer<Event> listener) {
+    return watch(board, after, "", listener);
+  }
+
+  /** Does the same for a {@code seq} that was stored with the {@code era} of its snapshot. */
+  public Watch watch(String board, long after, String era, Consumer<Event> listener) {
     if (after < 0) {
       throw new IllegalArgumentException("a seq is 0 or more");
     }
-    return subscribe(board, after, listener);
+    return subscribe(board, after, Json.eraId(era), listener);
   }
 
   /**
@@ -339,7 +342,7 @@ public final class Session implements AutoCloseable {
     owner.run(pool::close);
   }
 
-  private Watch subscribe(String board, long after, Consumer<Event> listener) {
+  private Watch subscribe(String board, long after, String era, Consumer<Event> listener) {
     var started = new AtomicReference<@Nullable Subscription>();
     Runnable onEnd =
         () -> {
@@ -347,7 +350,7 @@ public final class Session implements AutoCloseable {
           watches.remove(board, started.get());
         };
     var subscription =
-        new Subscription(pool, queries, seen, Json.boardId(board), after, listener, onEnd);
+        new Subscription(pool, queries, seen, Json.boardId(board), after, era, listener, onEnd);
     admit(
         () -> {
           started.set(subscription);

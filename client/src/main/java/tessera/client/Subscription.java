@@ -67,12 +67,14 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
       SeenSeqs seen,
       String board,
       long after,
+      String era,
       Consumer<Event> listener,
       Runnable onEnd) {
     super(pool, board);
     this.queries = queries;
     this.seen = seen;
     this.seq = after;
+    this.era = era.isEmpty() ? null : era;
     this.listener = listener;
     this.onEnd = onEnd;
   }

@@ -74,7 +74,8 @@ final class ScriptedEnvironment implements Environment {
     public void http(long ref, String method, String path, String body) {
       askForToken();
       if (!path.equals("/v1/cluster") && !path.equals("/v1/placement")) {
-        requests.add(new Request(this, "{\"type\":\"http\",\"ref\":" + ref + "} " + path));
+        requests.add(
+            new Request(this, "{\"type\":\"http\",\"ref\":" + ref + "} " + path + ' ' + body));
       } else {
         surveys += path.equals("/v1/cluster") ? 1 : 0;
         schedule(server.roundTripMillis, () -> answerUnlessPaused(ref, "'status':'invalid'"));

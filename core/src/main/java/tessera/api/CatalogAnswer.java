@@ -18,7 +18,8 @@ public sealed interface CatalogAnswer extends Answer {
     HEADS,
     PAGE,
     MATCHES,
-    SUMS
+    SUMS,
+    REVISION
   }
 
   void write(Encoder out);
@@ -38,6 +39,7 @@ public sealed interface CatalogAnswer extends Answer {
               in.number(),
               in.choice(Run.End.values()));
       case SUMS -> new Sums(in.list(Sums.Sum::read), in.flag());
+      case REVISION -> new Revision(in.number(), in.number());
       case JUMP -> new Jump(in.number());
       case STATE -> State.read(in);
       case SURVEYED -> new Surveyed(in.list(Surveyed.Word::read));
@@ -60,6 +62,18 @@ public sealed interface CatalogAnswer extends Answer {
     public void write(Encoder out) {
       marks.write(out.choice(Kind.MARKS).string(board));
       out.flag(hasHolds);
+    }
+  }
+
+  /**
+   * The present revision of a board's or the directory's settings.
+   *
+   * @param ageMillis for at least so long, none of the settings that were asked about has been set
+   */
+  record Revision(long number, long ageMillis) implements CatalogAnswer {
+    @Override
+    public void write(Encoder out) {
+      out.choice(Kind.REVISION).number(number).number(ageMillis);
     }
   }
 

@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.app.SearchingApp;
 import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.MalformedException;
 import tessera.base.ServerId;
 
 /**
@@ -32,7 +35,10 @@ public sealed interface CatalogRequest extends Request {
     LIST_CANDIDATES,
     CHANGES,
     SEARCH,
-    SUM_HEADS
+    SUM_HEADS,
+    READ_REVISION,
+    CONFIGURE,
+    RETAIN
   }
 
   void write(Encoder out);
@@ -43,11 +49,13 @@ public sealed interface CatalogRequest extends Request {
   }
 
   static CatalogRequest read(Decoder in) {
-    return switch (in.choice(Kind.values())) {
+    Kind kind = in.choice(Kind.values());
+    return switch (kind) {
       case READ_MARKS -> new ReadMarks(in.string());
       case SET_MARKS -> new SetMarks(in.string(), BoardMarks.read(in));
-      case RELABEL -> new Relabel(in.string(), BoardMarks.readLabels(in), in.list(Decoder::string));
-      case SET_DELETED -> new SetDeleted(in.string(), in.flag(), in.flag());
+      case RELABEL, SET_DELETED, RETAIN -> readChange(kind, in);
+      case READ_REVISION -> new ReadRevision(in.string(), in.list(Decoder::string));
+      case CONFIGURE -> Configure.readFields(in);
       case ASK_DELETION_AGE -> new AskDeletionAge(in.int31(), in.number());
       case READ_EDITS ->
           new ReadEdits(in.string(), EraMark.read(in), in.int31(), in.int31(), in.flag());
@@ -77,6 +85,15 @@ public sealed interface CatalogRequest extends Request {
               in.number());
       case SEARCH -> new Search(BoardSelection.read(in), readSearch(in));
       case SUM_HEADS -> new SumHeads(in.list(Decoder::string), in.string());
+    };
+  }
+
+  private static Change readChange(Kind kind, Decoder in) {
+    return switch (kind) {
+      case RELABEL -> new Relabel(in.string(), BoardMarks.readLabels(in), in.list(Decoder::string));
+      case SET_DELETED -> new SetDeleted(in.string(), in.flag(), in.flag());
+      case RETAIN -> new Retain(in.string(), in.int31(), in.flag() ? in.flag() : null);
+      default -> throw new MalformedException("not a change of a board's settings");
     };
   }
 
@@ -120,9 +137,57 @@ public sealed interface CatalogRequest extends Request {
     }
   }
 
-  /** A client's change, which the client's own server turns into a {@link SetMarks}. */
+  /** Asks for a board's {@link CatalogAnswer.Revision} as of a read barrier. */
+  record ReadRevision(String board, List<String> settings) implements ToBoard {
+    @Override
+    public void write(Encoder out) {
+      out.choice(Kind.READ_REVISION).string(board);
+      out.list(settings, (setting, to) -> to.string(setting));
+    }
+  }
+
+  /**
+   * Makes a change, except in the settings that have been set since this revision. The answer is
+   * {@link CatalogAnswer.Marks}.
+   */
+  record Configure(long revision, Change change) implements ToBoard {
+    public static Configure readFields(Decoder in) {
+      return new Configure(in.number(), readChange(in.choice(Kind.values()), in));
+    }
+
+    @Override
+    public String board() {
+      return change.board();
+    }
+
+    @Override
+    public boolean onlyReads() {
+      return false;
+    }
+
+    public boolean setsRetention() {
+      return change instanceof Retain;
+    }
+
+    public void writeFields(Encoder out) {
+      change.write(out.number(revision));
+    }
+
+    @Override
+    public void write(Encoder out) {
+      writeFields(out.choice(Kind.CONFIGURE));
+    }
+  }
+
+  /**
+   * A client's change. The client's own server turns it into a {@link Configure}, or before format
+   * 14 into a {@link SetMarks}.
+   */
   sealed interface Change extends CatalogRequest {
     String board();
+
+    /** Names what it sets, for the board's {@link Revisions}. */
+    List<String> settings();
 
     BoardMarks applyTo(BoardMarks marks);
 
@@ -134,6 +199,24 @@ public sealed interface CatalogRequest extends Request {
 
   /** Sets and removes labels. The answer is {@link CatalogAnswer.Marks}. */
   record Relabel(String board, Map<String, String> set, List<String> removed) implements Change {
+    private static final String PREFIX = "label ";
+
+    @Override
+    public List<String> settings() {
+      return Stream.concat(set.keySet().stream(), removed.stream())
+          .map(name -> PREFIX + name)
+          .sorted()
+          .toList();
+    }
+
+    /** Returns the part of this change that concerns these of its settings. */
+    public Relabel only(List<String> settings) {
+      Predicate<String> isKept = name -> settings.contains(PREFIX + name);
+      var kept = new TreeMap<>(set);
+      kept.keySet().removeIf(isKept.negate());
+      return new Relabel(board, kept, removed.stream().filter(isKept).toList());
+    }
+
     @Override
     public BoardMarks applyTo(BoardMarks marks) {
       var labels = new TreeMap<>(marks.labels());
@@ -156,6 +239,11 @@ public sealed interface CatalogRequest extends Request {
    */
   record SetDeleted(String board, boolean isDeleted, boolean mayPurge) implements Change {
     @Override
+    public List<String> settings() {
+      return List.of("deleted");
+    }
+
+    @Override
     public BoardMarks applyTo(BoardMarks marks) {
       if (isDeleted == marks.isDeleted()) {
         return marks;
@@ -166,6 +254,30 @@ public sealed interface CatalogRequest extends Request {
     @Override
     public void write(Encoder out) {
       out.choice(Kind.SET_DELETED).string(board).flag(isDeleted).flag(mayPurge);
+    }
+  }
+
+  /** Stands for a {@link Request.Retention} that sets something, from format 14 on. */
+  record Retain(String board, int days, @Nullable Boolean requireAt) implements Change {
+    public static final String DAYS = "retainDays";
+    public static final String REQUIRE_AT = "requireAt";
+
+    @Override
+    public List<String> settings() {
+      return List.of(requireAt == null ? DAYS : REQUIRE_AT);
+    }
+
+    @Override
+    public BoardMarks applyTo(BoardMarks marks) {
+      return marks;
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.choice(Kind.RETAIN).string(board).number(days).flag(requireAt != null);
+      if (requireAt != null) {
+        out.flag(requireAt);
+      }
     }
   }
 

@@ -26,20 +26,61 @@ public sealed interface Command extends Request {
   /** Gathers {@link Report.Board} from one board's replicas. */
   record Describe(String board) implements Command {}
 
+  /** A command that a later one can reverse. */
+  sealed interface Order extends Command {
+    /** Names what it sets, for the directory's {@link Revisions}. */
+    String setting();
+
+    static String dutyOf(ServerId server) {
+      return "duty " + server.name();
+    }
+
+    /** Making a board and bringing it back set this too. */
+    static String existenceOf(String board) {
+      return "existence " + board;
+    }
+  }
+
+  /** An order that is refused if it would reverse what has been set since this revision. */
+  record Since(long revision, Order order) implements Command {}
+
+  /** Asks for the directory's {@link CatalogAnswer.Revision}. */
+  record FindRevision(List<String> settings) implements Inquiry {}
+
   /** Moves every replica off a server, which goes on taking requests. */
-  record Drain(ServerId server) implements Command {}
+  record Drain(ServerId server) implements Order {
+    @Override
+    public String setting() {
+      return Order.dutyOf(server);
+    }
+  }
 
   /** Cancels a drain or a removal. */
-  record Undrain(ServerId server) implements Command {}
+  record Undrain(ServerId server) implements Order {
+    @Override
+    public String setting() {
+      return Order.dutyOf(server);
+    }
+  }
 
   /** Drains a server, whether it is up or down, and stops advertising it to clients. */
-  record Remove(ServerId server) implements Command {}
+  record Remove(ServerId server) implements Order {
+    @Override
+    public String setting() {
+      return Order.dutyOf(server);
+    }
+  }
 
   /** Activates the newest format of the servers' builds. No server can go back after that. */
   record FinalizeUpgrade() implements Command {}
 
   /** Stops or resumes the automatic replacement of servers that are down. */
-  record PauseReplacement(boolean isPaused) implements Command {}
+  record PauseReplacement(boolean isPaused) implements Order {
+    @Override
+    public String setting() {
+      return "replacement";
+    }
+  }
 
   /**
    * Asks whether every board keeps a majority without these servers, in a {@link Report.StopCheck}.
@@ -52,10 +93,20 @@ public sealed interface Command extends Request {
    */
   record ClaimStop(String id, List<Member> processes) implements Command {}
 
-  record Resize(String board, int replicas) implements Command {}
+  record Resize(String board, int replicas) implements Order {
+    @Override
+    public String setting() {
+      return "replicas " + board;
+    }
+  }
 
   /** Purges a board. The answer comes once the board is gone. */
-  record Delete(String board) implements Command {}
+  record Delete(String board) implements Order {
+    @Override
+    public String setting() {
+      return Order.existenceOf(board);
+    }
+  }
 
   /**
    * The operator asserts that servers' disks are not old copies, for boards that lack a majority.

@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,20 @@ public sealed interface Request
    * @param seen what the client had seen of the board when it chose the versions that it names
    * @param ifSeq the {@code seq} that the board must have, or {@link #ANY_SEQ}. Only an edit of one
    *     board has one
+   * @param toSeq the state that a revert goes back to, and otherwise {@link #ANY_SEQ}. Only a
+   *     revert of format 14 or later has one
    */
-  record Part(String board, byte[] opsJson, long fingerprint, @Nullable EraMark seen, long ifSeq) {
+  record Part(
+      String board,
+      byte[] opsJson,
+      long fingerprint,
+      @Nullable EraMark seen,
+      long ifSeq,
+      long toSeq) {
     public static final long ANY_SEQ = -1;
 
     public Part(String board, byte[] opsJson, long fingerprint) {
-      this(board, opsJson, fingerprint, null, ANY_SEQ);
+      this(board, opsJson, fingerprint, null, ANY_SEQ, ANY_SEQ);
     }
 
     public Part(String board, byte[] opsJson) {
@@ -45,13 +54,28 @@ public sealed interface Request
     }
 
     public Part seenAt(@Nullable EraMark mark) {
-      return new Part(board, opsJson, fingerprint, mark, ifSeq);
+      return new Part(board, opsJson, fingerprint, mark, ifSeq, toSeq);
     }
 
     /** The guard joins the fingerprint, since an edit with another guard is another edit. */
     public Part onlyAt(long seq) {
       long guarded = Fingerprint.ofPart(Fingerprint.scopeOf(board, seq), opsJson);
-      return new Part(board, opsJson, guarded, seen, seq);
+      return new Part(board, opsJson, guarded, seen, seq, toSeq);
+    }
+
+    /** A revert is known by its two numbers, so that a resend needs no past states. */
+    public Part revertingTo(long seq) {
+      long known = Fingerprint.ofPart(Fingerprint.scopeOf(board, ifSeq) + ">" + seq, noOps());
+      return new Part(board, opsJson, known, seen, ifSeq, seq);
+    }
+
+    /** Whether it is a revert between two equal states, which takes no {@code seq}. */
+    public boolean changesNothing() {
+      return toSeq != ANY_SEQ && Arrays.equals(opsJson, noOps());
+    }
+
+    public static byte[] noOps() {
+      return new byte[] {'[', ']'};
     }
 
     public @Nullable EraId era() {
@@ -139,6 +163,22 @@ public sealed interface Request
           parts,
           follows,
           names,
+          isStampedHere,
+          isUndated,
+          sentIn);
+    }
+
+    /** Returns an attempt that gets this edit's outcome if it has one, and is otherwise refused. */
+    public Edit asQuestion() {
+      return new Edit(
+          subject,
+          client,
+          n,
+          atMillis,
+          settled,
+          parts,
+          Long.MAX_VALUE,
+          retries,
           isStampedHere,
           isUndated,
           sentIn);

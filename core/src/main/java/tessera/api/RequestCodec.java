@@ -39,7 +39,8 @@ public final class RequestCodec {
     PAST,
     EDIT_IF_SEQ,
     CATALOG,
-    PACKED_HISTORY_COPY
+    PACKED_HISTORY_COPY,
+    REVERT
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -49,6 +50,9 @@ public final class RequestCodec {
   public static void write(Request request, Encoder out) {
     if (request instanceof Request.Edit edit) {
       if (edit.ifSeq() != Request.Part.ANY_SEQ) {
+        if (edit.parts().get(0).toSeq() != Request.Part.ANY_SEQ) {
+          out.choice(Kind.REVERT).number(edit.parts().get(0).toSeq());
+        }
         out.choice(Kind.EDIT_IF_SEQ).number(edit.ifSeq());
       }
       if (edit.sentIn() != null) {
@@ -146,6 +150,14 @@ public final class RequestCodec {
           throw new MalformedException("no edit has such a guard");
         }
         yield edit.withParts(List.of(edit.parts().get(0).onlyAt(seq)));
+      }
+      case REVERT -> {
+        long seq = in.number();
+        Request.Edit edit = readWrapped(kind, in);
+        if (seq < 0 || edit.ifSeq() == Request.Part.ANY_SEQ) {
+          throw new MalformedException("no revert has such numbers");
+        }
+        yield edit.withParts(List.of(edit.parts().get(0).revertingTo(seq)));
       }
       case ERA_CHECK -> new Request.EraCheck(in.string(), EraId.read(in), in.number());
       case REQUIRE_AT -> Request.Retention.requiringAt(in.string(), in.flag());

@@ -50,6 +50,11 @@ public interface Service {
   /** Answers exactly once, within the timeout, forwarding the request if it must. */
   void submit(Request request, long timeoutMillis, Consumer<Reply> reply);
 
+  /** Does the same for a request that may change something, and may be a late copy. */
+  default void submit(Request request, Sending sending, long timeoutMillis, Consumer<Reply> reply) {
+    submit(request, timeoutMillis, reply);
+  }
+
   /**
    * Answers exactly once. Events follow the answer, and only if it is {@link Answer.Watching}.
    *

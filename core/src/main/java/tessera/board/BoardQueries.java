@@ -81,10 +81,14 @@ public final class BoardQueries {
       new FeedReader(board, reads, participant).read(state, answer);
     } else if (request instanceof CatalogRequest.Find find) {
       new BoardSearch(board, find.search()).serve(answer);
-    } else if (!(request instanceof CatalogRequest.SetMarks change)) {
+    } else if (request instanceof CatalogRequest.ReadRevision read) {
+      marks.readRevision(read.settings(), answer);
+    } else if (request.onlyReads()) {
       marks.read(answer);
-    } else if (sender.hasRoom()) {
-      marks.set(change.next(), answer);
+    } else if (sender.hasRoom()
+        || (request instanceof CatalogRequest.Configure change && change.setsRetention())) {
+      // A shorter retention is a remedy for full disks.
+      marks.set(request, answer);
     } else {
       answer.accept(
           BoardRefusals.overloaded("too many edits await this board, or its disks are full"));

@@ -29,14 +29,14 @@ public record BoardSearch(Board board, SearchingApp.Search search) {
   private boolean mayAddMatch(SearchingApp app, BoardMessage logged) {
     BoardMessage message = logged.withoutCarriedSteps();
     if (message instanceof BoardMessage.Edit edit) {
-      return app.mayAddMatch(edit.opsJson(), search);
+      return edit.hasOps() && app.mayAddMatch(edit.opsJson(), search);
     } else if (message instanceof BoardMessage.Decide decide) {
       return app.mayAddMatch(decide.own().opsJson(), search);
     } else if (message instanceof BoardMessage.Asked asked) {
       return asked.step() instanceof MultiBoardStep.Ask ask
           && app.mayAddMatch(ask.opsJson(), search);
     }
-    return message instanceof BoardMessage.SetMarks;
+    return message.maySetMarks();
   }
 
   /** Answers a {@link tessera.api.CatalogRequest.Find}, with one match more than a client gets. */

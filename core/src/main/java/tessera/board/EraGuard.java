@@ -12,10 +12,10 @@ import tessera.board.machine.AppRegistry;
 record EraGuard(Board board, AppRegistry apps) {
   /**
    * Rejects operations that name a version from beyond the past that the client shares with the
-   * board, or returns null. The group need not order this outcome: the shared past never grows, so
-   * every attempt gets the same one.
+   * board, or returns null. The group must order that outcome, since another attempt at the edit
+   * may name its versions otherwise.
    */
-  @Nullable Answer objectionTo(@Nullable EraMark seen, byte[] opsJson, long ifSeq) {
+  Answer.@Nullable Rejected objectionTo(@Nullable EraMark seen, byte[] opsJson, long ifSeq) {
     EraId era = board.machine().eraId();
     if (seen == null || !seen.straysFrom(era)) {
       return null;

@@ -1,14 +1,20 @@
 package tessera.board;
 
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BoardFacts;
 import tessera.api.BoardMarks;
 import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
 import tessera.api.Request;
+import tessera.api.RevisionAges;
 import tessera.base.Formats;
 import tessera.board.history.BoardWatchers;
 import tessera.board.machine.BoardMessage;
+import tessera.board.machine.BoardStateMachine;
+import tessera.board.machine.SettingRules;
 import tessera.board.multiboard.CommitParticipant;
 import tessera.guard.GuardedApp;
 
@@ -22,6 +28,8 @@ final class MarksHandler {
   private final CommitParticipant participant;
   private final BoardWatchers watchers;
   private final BoardResources resources;
+  private final long openedNanos;
+  private @Nullable RevisionAges ages;
   private boolean isEndingWatches;
 
   MarksHandler(
@@ -33,6 +41,7 @@ final class MarksHandler {
     this.participant = participant;
     this.watchers = watchers;
     this.resources = resources;
+    this.openedNanos = resources.clock().nanos();
   }
 
   void read(Consumer<Answer> answer) {
@@ -44,8 +53,38 @@ final class MarksHandler {
         answer);
   }
 
-  void set(BoardMarks next, Consumer<Answer> answer) {
-    participant.multicast(new BoardMessage.SetMarks(next), answer);
+  void readRevision(List<String> settings, Consumer<Answer> answer) {
+    participant.answerAfterBarrier(
+        () -> {
+          BoardStateMachine machine = board.machine();
+          long nanos = resources.clock().nanos();
+          return board.isSealed()
+              ? board.refusal()
+              : ages().tell(machine.revisions(), machine.eraDigest(), settings, nanos);
+        },
+        answer);
+  }
+
+  void noteRevisions() {
+    if (board.machine().revisions().count() > 0) {
+      ages().note(board.machine().revisions(), resources.clock().nanos());
+    }
+  }
+
+  private RevisionAges ages() {
+    if (ages == null) {
+      ages = new RevisionAges(SettingRules.MAX_REVISIONS, openedNanos);
+    }
+    return ages;
+  }
+
+  /** Orders a {@link CatalogRequest.SetMarks} or a {@link CatalogRequest.Configure}. */
+  void set(CatalogRequest.ToBoard request, Consumer<Answer> answer) {
+    participant.multicast(
+        request instanceof CatalogRequest.SetMarks change
+            ? new BoardMessage.SetMarks(change.next())
+            : new BoardMessage.Configure((CatalogRequest.Configure) request),
+        answer);
   }
 
   /** Serves a client's read. A replica that may be behind shows a deleted board to nobody. */

@@ -9,6 +9,7 @@ import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
 import tessera.api.Request;
+import tessera.api.Sending;
 import tessera.api.Siblings;
 import tessera.base.CopyRoom;
 import tessera.base.Formats;
@@ -109,12 +110,20 @@ public final class Catalog {
     }
   }
 
+  /** Does the same for a change, from format 14 on. */
+  public void change(
+      CatalogRequest.Change change, Sending sending, long deadlineNanos, Consumer<Answer> answer) {
+    new MarkChange(change, resolver, directory, fleet, deadlines, deadlineNanos, answer)
+        .begin(sending);
+  }
+
   private void submitIfFinalized(
       CatalogRequest request, long deadlineNanos, Consumer<Answer> answer) {
     if (mirror.directory().format() < Formats.BOARD_MARKS) {
       answer.accept(notFinalized(request));
     } else if (request instanceof CatalogRequest.Change change) {
-      new MarkChange(change, resolver, directory, fleet, deadlines, deadlineNanos, answer).begin();
+      new MarkChange(change, resolver, directory, fleet, deadlines, deadlineNanos, answer)
+          .beginUnguarded();
     } else if (request instanceof CatalogRequest.Changes changes) {
       feeds.submit(changes, deadlineNanos, answer);
     } else if (request instanceof CatalogRequest.Search search) {

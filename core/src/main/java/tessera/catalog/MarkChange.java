@@ -10,7 +10,10 @@ import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Request;
+import tessera.api.Sending;
 import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.SettingRules;
 import tessera.directory.DirectoryChange;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.DirectoryClient;
@@ -18,18 +21,18 @@ import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 
 /**
- * Carries out one client's change of a board's marks: it reads them, and asks for the next
- * revision.
- *
- * <p>Only the client's own server chooses that revision, and only while the client waits. If a
- * replica chose it, one that was paused with a deletion in hand would delete the board again after
- * it had been brought back.
+ * Carries out one client's change of a board's settings. Only the client or its own server chooses
+ * the revision that the change names. If a replica chose it, one that was paused with a deletion in
+ * hand would delete the board again after it had been brought back.
  */
 final class MarkChange {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(20);
 
   /** A deletion does not depend on the directory, so it waits only so long for its note there. */
   private static final long NOTE_NANOS = SECONDS.toNanos(1);
+
+  private static final Answer NO_TIME =
+      RoutingRefusals.overloaded("there was no time left to change the board");
 
   private final CatalogRequest.Change change;
   private final BoardResolver resolver;
@@ -56,7 +59,28 @@ final class MarkChange {
     this.answer = answer;
   }
 
-  void begin() {
+  void begin(Sending sending) {
+    ask(
+        new CatalogRequest.ReadRevision(change.board(), change.settings()),
+        given -> {
+          if (given instanceof CatalogAnswer.Revision present) {
+            sending.choose(present, revision -> configure(revision, sending), answer);
+          } else {
+            onUnread(given);
+          }
+        });
+  }
+
+  private void configure(long revision, Sending sending) {
+    if (hasTime()) {
+      ask(new CatalogRequest.Configure(revision, change), set -> onSet(sending.blaming(set)));
+    } else {
+      answer.accept(NO_TIME);
+    }
+  }
+
+  /** Before format 14 it reads the marks, and asks for their next revision. */
+  void beginUnguarded() {
     ask(new CatalogRequest.ReadMarks(change.board()), this::onRead);
   }
 
@@ -71,20 +95,13 @@ final class MarkChange {
     }
     BoardMarks marks = found.marks();
     BoardMarks next = change.applyTo(marks);
-    if (marks.isDeleted() && change instanceof CatalogRequest.Relabel) {
-      answer.accept(Answer.Invalid.deleted(change.board()));
+    Answer objection = SettingRules.objectionTo(change, marks);
+    if (objection != null) {
+      answer.accept(objection);
     } else if (next.saysSameAs(marks)) {
       onSet(found);
-    } else if (marks.condition() == BoardMarks.Condition.EXPIRED) {
-      answer.accept(BoardResolver.noSuchBoard(change.board()));
-    } else if (next.labels().size() > BoardMarks.MAX_LABELS) {
-      answer.accept(
-          new Answer.Invalid(
-              Answer.Invalid.Reason.MALFORMED,
-              "a board has at most %d labels, and this would give it %d"
-                  .formatted(BoardMarks.MAX_LABELS, next.labels().size())));
     } else if (!hasTime()) {
-      answer.accept(RoutingRefusals.overloaded("there was no time left to change the board"));
+      answer.accept(NO_TIME);
     } else {
       ask(new CatalogRequest.SetMarks(change.board(), next), this::onSet);
     }
@@ -120,13 +137,28 @@ final class MarkChange {
 
   private void onSet(Answer given) {
     if (given.equals(CatalogRequest.SetMarks.OVERTAKEN)) {
-      begin();
+      beginUnguarded();
     } else if (given instanceof CatalogAnswer.Marks set
         && change instanceof CatalogRequest.SetDeleted order) {
       awaitMoves(order, set);
+    } else if (given instanceof CatalogAnswer.Marks && change instanceof CatalogRequest.Retain) {
+      showRetention();
     } else {
       answer.accept(given);
     }
+  }
+
+  /** Reads what a change of the retention has led to. It is made, so it cannot be refused. */
+  private void showRetention() {
+    resolver.submit(
+        change.board(),
+        new Request.Retention(change.board(), 0),
+        deadlineNanos,
+        reply ->
+            answer.accept(
+                reply.answer() instanceof Report.Retention
+                    ? reply.answer()
+                    : new Answer.Unknown("the retention was set, but cannot be shown: ask again")));
   }
 
   /** A deleted board gets no new holds, so its state is final once it has none. */
@@ -145,8 +177,9 @@ final class MarkChange {
 
   /** The board's sequencer makes this note too. It is made here so that it precedes the answer. */
   private void note(CatalogRequest.SetDeleted order, boolean isDeleted) {
-    Answer done =
-        new Report.Accepted(order.board() + (order.isDeleted() ? " is deleted" : " is back"));
+    String state = isDeleted ? " is deleted" : " is back";
+    String why = isDeleted == order.isDeleted() ? "" : ", by a later request";
+    Answer done = new Report.Accepted(order.board() + state + why);
     long untilNanos = Math.min(deadlineNanos, deadlines.nanos() + NOTE_NANOS);
     directory.submit(
         new DirectoryChange.NoteDeleted(order.board(), isDeleted),

@@ -27,7 +27,11 @@ public enum ChangeRejection {
   /** The change needs a majority of a board's replicas, and too many of them are down. */
   NO_MAJORITY,
   /** The directory has reached one of its size limits. */
-  FULL;
+  FULL,
+  /** A later order has set the same thing otherwise. */
+  OVERTAKEN,
+  /** It is not known what has been set since the order's revision. */
+  EXPIRED;
 
   Optional<Rejection> because(String message) {
     return Optional.of(new Rejection(name(), message));

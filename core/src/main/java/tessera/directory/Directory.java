@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.OwedCommit;
 import tessera.api.Report;
+import tessera.api.Revisions;
 import tessera.api.Succession;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -178,7 +179,8 @@ public final class Directory implements State, StreamedState, EraAware {
       List<BoardEntry> boards,
       List<DeletedBoard> graves,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Report.KeptCopy> copies,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Address> formerServers) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Address> formerServers,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Revisions revisions) {}
 
   /** Is notified as each entry is written, which may be in the middle of a change. */
   interface Observer {
@@ -196,6 +198,9 @@ public final class Directory implements State, StreamedState, EraAware {
   /** With a later era, boards would reach {@code seq}s that JavaScript cannot represent. */
   public static final int LAST_ERA = 127;
 
+  /** An order expires once so many others, or new boards, have come after it. */
+  public static final int MAX_REVISIONS = 1_024;
+
   private Header header = Header.first(0, null, null, null);
   private final TreeMap<ServerId, FleetPosition> positions = new TreeMap<>();
   private final TreeMap<String, BoardEntry> boards = new TreeMap<>();
@@ -206,6 +211,11 @@ public final class Directory implements State, StreamedState, EraAware {
   private List<Address> formerServers = List.of();
 
   private StateHash formerServersHash = StateHash.ZERO;
+
+  /** Nor are these. */
+  private Revisions revisions = Revisions.NONE;
+
+  private StateHash revisionsHash = StateHash.ZERO;
 
   /** The most recent orphans that an excerpt has received, or null in a whole copy. */
   private final @Nullable Map<GroupId, DirectoryExcerpt.Orphan> orphans;
@@ -251,6 +261,7 @@ public final class Directory implements State, StreamedState, EraAware {
     document.graves().forEach(directory.deletedBoards::add);
     Stream.ofNullable(document.copies()).flatMap(List::stream).forEach(directory.copies::add);
     directory.setFormerServers(requireNonNullElse(document.formerServers(), List.of()));
+    directory.setRevisions(requireNonNullElse(document.revisions(), Revisions.NONE));
     return directory;
   }
 
@@ -523,6 +534,16 @@ public final class Directory implements State, StreamedState, EraAware {
     return formerServers;
   }
 
+  /** Says when operators' orders were given. Only a whole copy can tell. */
+  public Revisions revisions() {
+    return revisions;
+  }
+
+  void setRevisions(Revisions next) {
+    revisions = next;
+    revisionsHash = next.count() == 0 ? StateHash.ZERO : DirectoryJson.hashOfText(next.toBytes());
+  }
+
   /** Whether a restore has begun and has not finished, so boards are yet to come. */
   public boolean isRestoring() {
     return Boolean.TRUE.equals(header.isRestoring());
@@ -650,6 +671,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return within.cluster() == cluster()
           ? apply(within.change())
           : ChangeRejection.BUSY.because("that was meant for a directory with another id");
+    } else if (change instanceof DirectoryChange.Since order) {
+      return new OrderRules(this).apply(order);
     } else if (change instanceof DirectoryChange.EndRestore) {
       return setRestoring(null);
     } else if (change instanceof DirectoryChange.SetRestoring set) {
@@ -695,7 +718,11 @@ public final class Directory implements State, StreamedState, EraAware {
     } else if (change instanceof DirectoryChange.AwaitStrangers await) {
       return recoveryRules().awaitStrangers(await);
     }
-    return boardRules().apply(change);
+    Optional<Rejection> rejection = boardRules().apply(change);
+    if (rejection.isEmpty()) {
+      new OrderRules(this).onApplied(change);
+    }
+    return rejection;
   }
 
   /** Clients cannot name the directory, so it is part of no multi-board edit. */
@@ -711,6 +738,7 @@ public final class Directory implements State, StreamedState, EraAware {
         .plus(deletedBoards.serialized().hash())
         .plus(copies.serialized().hash())
         .plus(formerServersHash)
+        .plus(revisionsHash)
         .plus(DirectoryJson.hash(header));
   }
 
@@ -726,6 +754,9 @@ public final class Directory implements State, StreamedState, EraAware {
     if (orphans == null) {
       text.member("seats", positions()).table("boards", serializedBoards);
       text.table("graves", deletedBoards.serialized());
+      if (revisions.count() > 0) {
+        text.member("revisions", revisions);
+      }
       if (!formerServers.isEmpty()) {
         text.member("formerServers", formerServers);
       }

@@ -452,7 +452,7 @@ final class RequestForwarder {
     private void fail(Answer answer) {
       if (inDoubt
           && ((request instanceof Request.Referral referral && !referral.isQuestion())
-              || request instanceof CatalogRequest.SetMarks
+              || (request instanceof CatalogRequest catalog && !catalog.onlyReads())
               || (request instanceof Request.Retention retention && retention.isChange()))) {
         finish(new Answer.Unknown("the outcome is not known: ask again"), null);
       } else if (inDoubt && request instanceof Request.Edit) {

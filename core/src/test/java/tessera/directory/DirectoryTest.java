@@ -257,7 +257,8 @@ class DirectoryTest {
                 List.copyOf(directory.boards()),
                 directory.deletedBoards().all(),
                 null,
-                null));
+                null,
+                directory.revisions().count() == 0 ? null : directory.revisions()));
     List<DirectoryText> texts = Stream.generate(directory::toText).limit(20).toList();
 
     delete("west");

@@ -48,7 +48,7 @@ class RpcStreamsTest {
   }
 
   private boolean offerEdit(int bytes) {
-    var part = new Request.Part("north", new byte[bytes], 0, null, Request.Part.ANY_SEQ);
+    var part = new Request.Part("north", new byte[bytes], 0);
     var edit = new Request.Edit("ines", "tab", 1, 1, 0, List.of(part));
     var call = new RpcMessage.Call(1, 0, 0, new GroupId(1), edit);
     return rpcStreams.offer(new ServerId("b"), RpcStreams.CALLS, call) != null;

@@ -6,6 +6,7 @@ import tessera.api.Answer;
 import tessera.api.AnswerCodec;
 import tessera.api.BackupRequest;
 import tessera.api.BoardMarks;
+import tessera.api.CatalogRequest;
 import tessera.api.EditId;
 import tessera.api.Eras;
 import tessera.api.Event;
@@ -44,7 +45,8 @@ public sealed interface BoardMessage {
     REDONE,
     SKIP,
     REQUIRE_AT,
-    SET_MARKS;
+    SET_MARKS,
+    CONFIGURE;
 
     private static final Kind[] ALL = values();
     private static final int BITS = 5;
@@ -89,6 +91,10 @@ public sealed interface BoardMessage {
   /** Returns this message in a form that is not {@linkplain Edit tentative}. */
   default BoardMessage asFinal() {
     return this;
+  }
+
+  default boolean maySetMarks() {
+    return this instanceof SetMarks || this instanceof Configure;
   }
 
   /** See {@link Carrier}. */
@@ -140,6 +146,7 @@ public sealed interface BoardMessage {
       case RETAIN -> new Retain(in.int31());
       case REQUIRE_AT -> new RequireAt(in.flag());
       case SET_MARKS -> new SetMarks(BoardMarks.read(in));
+      case CONFIGURE -> new Configure(CatalogRequest.Configure.readFields(in));
       case SET_TIME_BACK -> new SetTimeBack(in.number(), in.number());
       case REDONE -> Redone.read(in);
       case SKIP -> new Skip(in.number(), in.number());
@@ -207,6 +214,14 @@ public sealed interface BoardMessage {
     }
   }
 
+  /** A client's change of the labels, the deletion mark or the retention, from format 14 on. */
+  record Configure(CatalogRequest.Configure request) implements BoardMessage {
+    @Override
+    public void write(Encoder out, int format) {
+      request.writeFields(Kind.CONFIGURE.begin(out, format));
+    }
+  }
+
   /** Sets whether the board takes only edits that have {@code at}. */
   record RequireAt(boolean isRequired) implements BoardMessage {
     @Override
@@ -248,6 +263,7 @@ public sealed interface BoardMessage {
    * @param isUndated as in {@link tessera.api.Request.Edit}. It shares a number with {@code
    *     isTentative}, and is never set before format 13
    * @param ifSeq as in {@link Request.Part}. A flag in that number says whether it follows
+   * @param effect it shares that number too, and is {@link Edit.Effect#APPLY} before format 14
    */
   record Edit(
       EditId id,
@@ -261,8 +277,19 @@ public sealed interface BoardMessage {
       long follows,
       List<EditId> retries,
       boolean isUndated,
-      long ifSeq)
+      long ifSeq,
+      Edit.Effect effect)
       implements BoardMessage {
+    /** What the attempt does, unless the edit has an outcome already. */
+    public enum Effect {
+      APPLY,
+      /** It is a revert between equal states. Its guard is judged, but it takes no {@code seq}. */
+      CONFIRM,
+      /** It names a version of another era. */
+      REJECT
+    }
+
+    private static final int EFFECT_SHIFT = 3;
     private static final int TENTATIVE = 1;
     private static final int UNDATED = 2;
     private static final int GUARDED = 4;
@@ -289,7 +316,8 @@ public sealed interface BoardMessage {
           follows,
           List.of(),
           false,
-          Request.Part.ANY_SEQ);
+          Request.Part.ANY_SEQ,
+          Effect.APPLY);
     }
 
     public Edit(EditId id, long atMillis, long settled, Timestamps timestamps, byte[] opsJson) {
@@ -315,13 +343,23 @@ public sealed interface BoardMessage {
           kind == Kind.EDIT ? 0 : in.number(),
           kind == Kind.RETRYING_EDIT ? in.list(EditId::read) : List.of(),
           (flags & UNDATED) != 0,
-          (flags & GUARDED) != 0 ? in.number() : Request.Part.ANY_SEQ);
+          (flags & GUARDED) != 0 ? in.number() : Request.Part.ANY_SEQ,
+          effectIn(flags));
+    }
+
+    private static Effect effectIn(long flags) {
+      long ordinal = flags >>> EFFECT_SHIFT;
+      if (ordinal > Effect.REJECT.ordinal()) {
+        throw new MalformedException("an edit has unknown flags");
+      }
+      return ordinal == 0 ? Effect.APPLY : Effect.values()[(int) ordinal];
     }
 
     private long flags() {
       return (isTentative ? TENTATIVE : 0)
           | (isUndated ? UNDATED : 0)
-          | (ifSeq != Request.Part.ANY_SEQ ? GUARDED : 0);
+          | (ifSeq != Request.Part.ANY_SEQ ? GUARDED : 0)
+          | ((long) effect.ordinal() << EFFECT_SHIFT);
     }
 
     private Edit withFlags(long flags, long ofEdit) {
@@ -337,7 +375,8 @@ public sealed interface BoardMessage {
           follows,
           retries,
           (flags & UNDATED) != 0,
-          ifSeq);
+          ifSeq,
+          effect);
     }
 
     public Edit with(boolean tentative, boolean withoutGrowth, long ofEdit) {
@@ -353,7 +392,8 @@ public sealed interface BoardMessage {
           follows,
           retries,
           isUndated,
-          ifSeq);
+          ifSeq,
+          effect);
     }
 
     /** Returns the attempt with these operations and their fingerprint. */
@@ -370,7 +410,8 @@ public sealed interface BoardMessage {
           follows,
           retries,
           isUndated,
-          ifSeq);
+          ifSeq,
+          effect);
     }
 
     Edit named(EditId name) {
@@ -386,7 +427,30 @@ public sealed interface BoardMessage {
           0,
           List.of(),
           false,
-          ifSeq);
+          ifSeq,
+          effect);
+    }
+
+    /** An app need not take an empty list of operations, so none is shown one. */
+    public boolean hasOps() {
+      return effect == Effect.APPLY;
+    }
+
+    public Edit toBeRejected() {
+      return new Edit(
+          id,
+          atMillis,
+          settled,
+          timestamps,
+          opsJson,
+          isTentative,
+          mayNotGrow,
+          fingerprint,
+          follows,
+          retries,
+          isUndated,
+          ifSeq,
+          Effect.REJECT);
     }
 
     public Edit withoutGrowth() {

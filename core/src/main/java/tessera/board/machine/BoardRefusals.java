@@ -59,6 +59,10 @@ public final class BoardRefusals {
       new Answer.Refused(
           Answer.Refused.Reason.OVERLOADED, "the history is still being read; ask again", 1);
 
+  public static final Rejection OF_OTHER_ERA =
+      new Rejection(
+          "changed", "it names a version from before a loss or a restore; read the board again");
+
   private BoardRefusals() {}
 
   public static Rejection notAt(long ifSeq, long seq) {

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Command.Survey.Subject;
+import tessera.api.Event;
 import tessera.api.Report;
+import tessera.api.RevisionAges;
+import tessera.api.Revisions;
 import tessera.base.ServerId;
 import tessera.control.OpenCommand;
 import tessera.control.fleet.AppVersions;
@@ -27,6 +30,7 @@ import tessera.control.survey.FleetSurvey;
 import tessera.control.survey.SurveyAnalysis;
 import tessera.directory.BoardEntry;
 import tessera.directory.ChangeRejection;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
@@ -56,6 +60,7 @@ public final class CommandHandler {
   private final FenceLifting fenceLifting;
   private final TimeoutQueue deadlines;
   private final Clock clock;
+  private final RevisionAges ages;
   private int open;
 
   public CommandHandler(
@@ -84,6 +89,14 @@ public final class CommandHandler {
     this.fenceLifting = fenceLifting;
     this.deadlines = deadlines;
     this.clock = clock;
+    this.ages = new RevisionAges(Directory.MAX_REVISIONS, clock.nanos());
+    mirror.addListener(
+        new DirectoryMirror.Listener() {
+          @Override
+          public void onAdvanced(Event event) {
+            ages.note(mirror.directory().revisions(), clock.nanos());
+          }
+        });
   }
 
   /** Answers exactly once, by the deadline. */
@@ -128,6 +141,7 @@ public final class CommandHandler {
 
   private final class Call implements OpenCommand {
     private final Command command;
+    private final Command.@Nullable Since guarded;
     private final long deadlineNanos;
     private final Consumer<Answer> answer;
     private final TimeoutQueue.Deadline deadline;
@@ -138,7 +152,8 @@ public final class CommandHandler {
     private boolean isDone;
 
     Call(Command command, long deadlineNanos, Consumer<Answer> answer) {
-      this.command = command;
+      this.guarded = command instanceof Command.Since since ? since : null;
+      this.command = guarded == null ? command : guarded.order();
       this.deadlineNanos = deadlineNanos;
       this.answer = answer;
       this.diagnosis = new FleetDiagnosis(self, mirror, fleetSurvey, deadlines, deadlineNanos);
@@ -155,6 +170,8 @@ public final class CommandHandler {
             copies -> finish(ReportBuilder.boards(mirror.directory(), copies)));
       } else if (command instanceof Command.Describe describe) {
         withBoard(describe.board(), this::describe);
+      } else if (command instanceof Command.FindRevision find) {
+        directory.catchUp(deadlineNanos, () -> tellRevision(find), this::finish);
       } else if (command instanceof Command.Drain drain) {
         assign(drain.server(), FleetPosition.Duty.DRAINED, " is being drained");
       } else if (command instanceof Command.Undrain undrain) {
@@ -172,7 +189,7 @@ public final class CommandHandler {
         directory.catchUp(deadlineNanos, () -> checkStop(check.servers()), this::finish);
       } else if (command instanceof Command.PauseReplacement pause) {
         String state = pause.isPaused() ? "paused" : "on";
-        change(
+        order(
             new DirectoryChange.PauseReplacement(pause.isPaused()),
             () -> finish(new Report.Accepted("automatic replacement is " + state)));
       } else if (command instanceof Command.Resize resize) {
@@ -231,7 +248,7 @@ public final class CommandHandler {
     }
 
     private void assign(ServerId server, FleetPosition.Duty duty, String predicate) {
-      change(
+      order(
           new DirectoryChange.Assign(server, duty, downReporter.serversDown()),
           () -> finish(new Report.Accepted(server + predicate)));
     }
@@ -243,7 +260,7 @@ public final class CommandHandler {
         finish(invalid(Answer.Invalid.Reason.MALFORMED, "replicas must be from 3 to 9"));
         return;
       }
-      change(
+      order(
           new DirectoryChange.Resize(resize.board(), replicas, downReporter.serversDown()),
           () ->
               finish(
@@ -261,7 +278,7 @@ public final class CommandHandler {
         return;
       }
       Consumer<List<ServerId>> submit =
-          down -> change(new DirectoryChange.Delete(delete.board(), down), () -> awaitEnd(delete));
+          down -> order(new DirectoryChange.Delete(delete.board(), down), () -> awaitEnd(delete));
       BoardEntry board = mirror.directory().board(delete.board());
       List<ServerId> suspected = downReporter.serversDown();
       if (board == null || suspected.stream().noneMatch(board.roster()::contains)) {
@@ -284,10 +301,29 @@ public final class CommandHandler {
       }
     }
 
+    private void tellRevision(Command.FindRevision find) {
+      Directory present = mirror.directory();
+      finish(ages.tell(present.revisions(), present.cluster(), find.settings(), clock.nanos()));
+    }
+
+    /** Makes the change that an order stands for. */
+    private void order(DirectoryChange change, Runnable then) {
+      submit(
+          guarded == null
+              ? change
+              : new DirectoryChange.Since(guarded.revision(), guarded.order().setting(), change),
+          change,
+          then);
+    }
+
     @Override
     public void change(DirectoryChange change, Runnable then) {
+      submit(change, change, then);
+    }
+
+    private void submit(DirectoryChange sent, DirectoryChange change, Runnable then) {
       directory.submit(
-          change,
+          sent,
           deadlineNanos,
           outcome -> {
             Answer failure = failureIn(outcome);
@@ -331,6 +367,8 @@ public final class CommandHandler {
           case STALE -> null;
           case NO_SUCH_BOARD -> noSuchBoard(why);
           case NO_SUCH_SERVER -> invalid(Answer.Invalid.Reason.NO_SUCH_SERVER, why);
+          case OVERTAKEN -> invalid(Answer.Invalid.Reason.CONFLICT, why);
+          case EXPIRED -> Revisions.EXPIRED;
           case BUSY, UNFOUNDED -> RoutingRefusals.overloaded(why);
           case CONFLICT, RETIRED, UNPLACEABLE, NO_MAJORITY, FULL ->
               invalid(Answer.Invalid.Reason.NOT_POSSIBLE, why);

@@ -163,6 +163,12 @@ public final class Formats {
   /** A restored board knows the size and the pins with which it was created. */
   public static final int CREATED_SETTINGS = 14;
 
+  /** A change of a board's settings, or an operator's order, names the revision at its sending. */
+  public static final int REVISIONS = 14;
+
+  /** A board orders and remembers an empty revert, and the rejection of another era's version. */
+  public static final int ORDERED_OUTCOMES = 14;
+
   /** Format 11 has wire version 8, and the two rise together from there. */
   private static final int WIRE_LAG = 3;
 

@@ -14,6 +14,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.server.audit.AdminAction;
@@ -37,7 +38,7 @@ public final class AdminClient {
   private final Instant deadline;
   private final Consumer<String> onWait;
   private RescueRecords.@Nullable Kept command;
-  private int allowedStatus;
+  private IntPredicate isAllowed = status -> false;
   private boolean keepsNumbers;
 
   public record Response(int status, JsonNode body) {
@@ -61,7 +62,12 @@ public final class AdminClient {
   }
 
   AdminClient allowing(int status) {
-    allowedStatus = status;
+    isAllowed = given -> given == status;
+    return this;
+  }
+
+  AdminClient allowingAllFinal() {
+    isAllowed = status -> !mayPass(status);
     return this;
   }
 
@@ -90,7 +96,7 @@ public final class AdminClient {
       String obstacle;
       try {
         Response response = attempt(method, path, body, timeout);
-        if (response.status() < 300 || response.status() == allowedStatus) {
+        if (response.status() < 300 || isAllowed.test(response.status())) {
           return response;
         } else if (!mayPass(response.status())) {
           if (command != null
@@ -98,7 +104,12 @@ public final class AdminClient {
               && (response.status() == 401 || response.status() == 403)) {
             command.onForbidden().run();
           }
-          throw new StartupException(url + " turned down " + path + ": " + response.message());
+          throw new StartupException(
+              url
+                  + " turned down "
+                  + path.replaceFirst("[?&]revision=\\d+", "")
+                  + ": "
+                  + response.message());
         }
         obstacle = response.message();
       } catch (IOException e) {

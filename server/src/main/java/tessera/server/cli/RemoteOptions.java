@@ -51,6 +51,13 @@ final class RemoteOptions {
   boolean json;
 
   private RescueRecords.@Nullable Kept rescueRecord;
+  private final RequestGuards guards =
+      new RequestGuards(
+          path ->
+              new AdminClient(url(), token(), PATIENCE, obstacle -> {})
+                  .allowingAllFinal()
+                  .send("GET", path, "")
+                  .body());
 
   static ObjectNode object() {
     return JsonMapper.shared().createObjectNode();
@@ -120,7 +127,7 @@ final class RemoteOptions {
       throws InterruptedException {
     return new AdminClient(url(), token(), PATIENCE, obstacle -> {})
         .recordedAs(rescueRecord)
-        .send(method, path, body.toString(), timeout)
+        .send(method, guards.pathFor(method, path, body), body.toString(), timeout)
         .body();
   }
 
@@ -129,7 +136,7 @@ final class RemoteOptions {
       throws InterruptedException {
     return new AdminClient(url(), token(), PATIENCE, obstacle -> {})
         .allowing(status)
-        .send(method, path, body.toString())
+        .send(method, guards.pathFor(method, path, body), body.toString())
         .body();
   }
 

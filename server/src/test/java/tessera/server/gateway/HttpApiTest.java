@@ -234,7 +234,7 @@ final class HttpApiTest {
     assertResponse(
         planner.get("/v1/cluster"),
         200,
-        "{'id':'c1','features':['follows','unknown_field','past','diffs','ifSeq','labels','undelete','changes','listing','search','revocation','quotas'],'servers':[{'name':'s1','url':'http://[::1]:7400','zone':'a','status':'up'}]}");
+        "{'id':'c1','features':['follows','unknown_field','past','diffs','ifSeq','labels','undelete','changes','listing','search','revocation','quotas','revisions'],'servers':[{'name':'s1','url':'http://[::1]:7400','zone':'a','status':'up'}]}");
     assertThat(admin.get("/v1/replicas").json().at("/replicas/0/pending").asInt(-1)).isZero();
     assertThat(admin.metric("tessera_live_bytes")).isPositive();
   }

@@ -58,6 +58,9 @@ class OpenApiTest {
     expect(200, "GET", "/v1/boards/doc/history?after=0&limit=5", "");
     expect(200, "PUT", "/v1/boards/doc/retention", "{'retainDays': 30}");
     expect(200, "GET", "/v1/boards/doc/retention", "");
+    expect(200, "GET", "/v1/boards/doc/revision", "");
+    expect(200, "GET", "/v1/revision", "");
+    expect(400, "PUT", "/v1/boards/doc/retention?revision=0", "{'retainDays': 1}");
     expect(200, "POST", "/v1/reads", "{'boards': ['doc']}");
     expect(200, "GET", "/v1/boards/doc?seq=0", "");
     expect(409, "GET", "/v1/boards/doc?seq=99", "");

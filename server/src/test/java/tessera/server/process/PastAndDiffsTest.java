@@ -146,6 +146,27 @@ final class PastAndDiffsTest {
   }
 
   @Test
+  void aResendOfARevertGetsItsOutcomeWithoutItsStates() throws Exception {
+    for (String board : List.of("from", "to")) {
+      http.insist("PUT", "/v1/boards/" + board, "{'app':'berth-plan','init':{'berths':['B1']}}");
+    }
+    edit("from", book("x", 0));
+    String move = "'from':[{'op':'cancel','id':'x'}],'to':[" + book("x", 0) + "]";
+    post("/v1/edits", "{'client':'again','n':1,'boards':{" + move + "}}");
+    String path = "/v1/boards/from/revert";
+    String back = "{'client':'again','n':2,'toSeq':1,'ifSeq':2,'era':'0@2','force':%s}";
+    String empty = "{'client':'again','n':3,'toSeq':3,'ifSeq':3,'sentIn':'0'}";
+    assertThat(post(path, back.formatted(true)).code()).isEqualTo(200);
+    assertThat(post(path, empty).code()).isEqualTo(200);
+    edit("from", book("y", 10));
+
+    // Without force, no edit can be worked out, as when the history has lost the states.
+    assertThat(post(path, back.formatted(false)).json().at("/seqs/from").asLong()).isEqualTo(3);
+    assertThat(post(path, empty).json().at("/seqs/from").asLong()).isEqualTo(3);
+    assertThat(get("from").path("seq").asLong()).isEqualTo(4);
+  }
+
+  @Test
   void aMoveIsUndoneWholeAndACopyIsAppliedAroundOtherEdits() throws Exception {
     edit("a", book("x", 0) + "," + book("y", 10));
     post(
@@ -229,11 +250,12 @@ final class PastAndDiffsTest {
       assertThat(ines.history("java", HistoryFilter.ALL.item("a").subject("ines")).get().events())
           .hasSize(1);
       Diff.Side table = Diff.Side.ofCsv(ines.readCsv("java").get());
-      assertThat(ines.diff(Diff.Side.of("java"), table).get()).isEqualTo(new Diff(1, List.of()));
+      assertThat(ines.diff(Diff.Side.of("java"), table).get())
+          .isEqualTo(new Diff(1, List.of(), "0"));
       assertThat(ines.diff(Diff.Side.of("java", 0), Diff.Side.ofState(one.state())).get().steps())
           .hasSize(1);
       assertThat(ines.revert("java", 0, 1, false).get())
-          .isEqualTo(new Outcome.Confirmed(0, Map.of("java", 2L)));
+          .isEqualTo(new Outcome.Confirmed(3, Map.of("java", 2L)));
       assertThat(ines.revert("java", 0, 1, false).get()).isInstanceOf(Outcome.Rejected.class);
       assertThat(ines.revert("java", 9, 2, false).get()).isInstanceOf(Outcome.Failed.class);
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.server.testing.Http;
@@ -60,15 +62,60 @@ final class PausedServerTest {
     }
   }
 
+  @Test
+  void changesThatWaitedOutAShortPauseUndoNoLaterOnes(@TempDir(cleanup = ON_SUCCESS) Path dir)
+      throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3)) {
+      cluster.found();
+      ProcessCluster.Server paused = cluster.server("s3");
+      Http http = cluster.server("s1").http;
+      for (String board : List.of("quay", "back")) {
+        assertThat(http.insist("PUT", "/v1/boards/" + board, "{'app':'json'}").code())
+            .isIn(200, 201);
+      }
+      assertThat(http.insist("DELETE", "/v1/boards/back", "").code()).isEqualTo(200);
+      var late = new ArrayList<RawSocket>();
+
+      paused.process().pause();
+      for (String request :
+          List.of(
+              "PATCH /v1/boards/quay/labels {\"stage\":\"draft\"}",
+              "PUT /v1/boards/quay/retention {\"retainDays\":1}",
+              "POST /v1/replacement/pause {}",
+              "DELETE /v1/boards/back?purge=true {}")) {
+        String[] words = request.split(" ", -1);
+        late.add(new RawSocket(paused.port).send(raw(http, words[0], words[1], words[2])));
+      }
+      http.insist("PATCH", "/v1/boards/quay/labels", "{'stage':'final'}");
+      http.insist("PUT", "/v1/boards/quay/retention", "{'retainDays':365}");
+      http.insist("POST", "/v1/replacement/resume", "");
+      http.insist("POST", "/v1/boards/back/undelete", "");
+      Thread.sleep(500); // This is the stall, which may be longer.
+      paused.process().signal("CONT");
+
+      for (RawSocket socket : late) {
+        try (socket) {
+          socket.expect("503");
+        }
+      }
+      assertThat(http.insist("GET", "/v1/boards/quay", "").json().at("/labels/stage").asString())
+          .isEqualTo("final");
+      assertThat(http.insist("GET", "/v1/boards/back", "").code()).isEqualTo(200);
+    }
+  }
+
   private static String edit(int n) {
     return "{'client':'c','n':%d,'boards':{'quay':[{'op':'equip','addCranes':['C%d']}]}}"
         .formatted(n, n);
   }
 
   private static String post(Http server, int n) {
-    String body = edit(n).replace('\'', '"');
-    return "POST /v1/edits HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"
-            .formatted(server.token())
+    return raw(server, "POST", "/v1/edits", edit(n).replace('\'', '"'));
+  }
+
+  private static String raw(Http server, String method, String path, String body) {
+    return "%s %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"
+            .formatted(method, path, server.token())
         + "Content-Length: %d\r\n\r\n%s".formatted(body.length(), body);
   }
 }

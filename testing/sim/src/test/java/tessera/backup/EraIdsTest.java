@@ -152,6 +152,18 @@ class EraIdsTest {
   }
 
   @Test
+  void aRejectionForAnotherErasVersionIsRemembered() {
+    EraMark seen = reuseASeqOf("north", true);
+    Request.Part part = part("north", seen, Ops.ifVersion(seen.seq(), Ops.cancel("new")));
+    Answer first = edit(part);
+    assertChanged(first);
+
+    lastN--;
+
+    assertThat(edit(part.seenAt(null))).isEqualTo(first);
+  }
+
+  @Test
   void aClientThatReadsAgainCanEditAgain() {
     EraMark seen = reuseASeqOf("north", false);
 

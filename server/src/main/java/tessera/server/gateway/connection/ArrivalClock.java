@@ -4,13 +4,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Ticker;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates when the request that one event loop is reading arrived, so that its timeout can start
@@ -28,6 +33,15 @@ public final class ArrivalClock {
   private static final long SOCKET_BYTES = 8 << 20;
 
   private static final long UNKNOWN = Long.MIN_VALUE;
+
+  /**
+   * The earliest time at which a connection may have entered the listener's queue, if it has
+   * waited.
+   */
+  private static final AttributeKey<Long> QUEUED = AttributeKey.valueOf("queued");
+
+  /** A loop reads a new connection within so many ticks, if bytes were waiting in it. */
+  private static final int TICKS_TO_FIRST_READ = 20;
 
   private final EventExecutor loop;
   private final Ticker ticker;
@@ -81,12 +95,61 @@ public final class ArrivalClock {
     return NANOSECONDS.toMillis(Math.max(0, nanos - 2 * TICK_NANOS));
   }
 
+  /**
+   * Returns what tells any thread for how long the request that is being handled may have been
+   * here. One that has not waited counts from now, so that it never seems older than the answer
+   * which its client had awaited.
+   */
+  LongSupplier newAgeMeter() {
+    long sinceNanos = waitedMillis() > 0 ? arrivalNanos() : ticker.nanoTime();
+    return () -> NANOSECONDS.toMillis(ticker.nanoTime() - sinceNanos);
+  }
+
   /** Returns the handler for one connection. It must come before any that decodes. */
   public ChannelHandler newHandler() {
     return new BacklogMeter();
   }
 
+  /** Returns the handler for the listener. A request can arrive before it is accepted. */
+  public ChannelHandler newListenerHandler() {
+    return new QueueMeter();
+  }
+
+  /** Netty may accept one connection in a pass, so only a poll in vain shows an empty queue. */
+  private final class QueueMeter extends ChannelInboundHandlerAdapter {
+    private long accepted;
+    private long acceptedWhenEmpty;
+    private long sinceNanos;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object connection) {
+      // Even if the queue is never empty, it has been through by now.
+      if ((accepted++ - acceptedWhenEmpty) % NetUtil.SOMAXCONN == 0) {
+        sinceNanos = earlierTickNanos;
+      }
+      if (ticker.nanoTime() - sinceNanos > 3 * TICK_NANOS) {
+        ((Channel) connection).attr(QUEUED).set(sinceNanos);
+      }
+      context.fireChannelRead(connection);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      long acceptedNow = accepted;
+      Runnable afterPoll =
+          () -> {
+            if (accepted == acceptedNow) {
+              acceptedWhenEmpty = accepted;
+            }
+          };
+      // A task that another task schedules runs only after the loop's next poll.
+      loop.execute(() -> loop.schedule(afterPoll, 0, NANOSECONDS));
+      context.fireChannelReadComplete();
+    }
+  }
+
   private final class BacklogMeter extends ChannelInboundHandlerAdapter {
+    private @Nullable Long queuedNanos;
     private int readsInPass;
     private boolean isBacklogged;
     private long ticksAtPass;
@@ -99,11 +162,21 @@ public final class ArrivalClock {
     private long bytesSinceMark;
 
     @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      queuedNanos = context.channel().attr(QUEUED).get();
+      ticksAtPass = ticks;
+    }
+
+    @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       // A socket that the loop has polled in vain was emptied by its last, full pass.
       if (readsInPass++ == 0 && (!isBacklogged || ticks - ticksAtPass > 2)) {
         arrivedNanos = Math.max(earlierTickNanos, lastReadNanos);
       }
+      if (queuedNanos != null && ticks - ticksAtPass <= TICKS_TO_FIRST_READ) {
+        arrivedNanos = Math.min(arrivedNanos, queuedNanos);
+      }
+      queuedNanos = null;
       lastReadNanos = ticker.nanoTime();
       // Even if the socket is never empty, all that it held at the mark has now been read.
       if (bytesSinceMark > SOCKET_BYTES) {

@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import tessera.api.Command;
 import tessera.api.PastRequest;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.api.Sending;
 import tessera.api.Service;
 import tessera.server.audit.AdminAction;
 import tessera.server.gateway.json.JsonWriter;
@@ -119,6 +121,11 @@ public final class ServiceBridge {
     return new PendingCall(timeouts, Math.max(0, timeoutMillis - arrivals.waitedMillis()), expiry);
   }
 
+  /** See {@link ArrivalClock#newAgeMeter}. */
+  public LongSupplier newAgeMeter() {
+    return arrivals.newAgeMeter();
+  }
+
   /** Also measures where the time goes, if the request is an edit. */
   public PendingCall timedCall(Request request, long timeoutMillis, PendingCall.Expiry expiry) {
     PendingCall call = pendingCall(timeoutMillis, expiry);
@@ -149,6 +156,7 @@ public final class ServiceBridge {
         || request instanceof PastRequest
         || (request instanceof Request.Retention retention && !retention.isChange())
         || request instanceof Command.Status
+        || request instanceof Command.FindRevision
         || (request instanceof CatalogRequest catalog && catalog.onlyReads())
         || request instanceof Command.ListBoards
         || request instanceof Command.Describe;
@@ -189,6 +197,16 @@ public final class ServiceBridge {
    */
   public void submit(
       Request request, long timeoutMillis, RequestCharge charge, Consumer<Reply> reply) {
+    submit(request, Sending.NOW, timeoutMillis, charge, reply);
+  }
+
+  /** Does the same for a request that may change something. */
+  public void submit(
+      Request request,
+      Sending sending,
+      long timeoutMillis,
+      RequestCharge charge,
+      Consumer<Reply> reply) {
     ServiceLane lane = thread.laneFor(request);
     Reply early = lane.earlyRefusal(request);
     if (early != null) {
@@ -198,7 +216,11 @@ public final class ServiceBridge {
     PendingCall pendingCall = pendingCall(request, timeoutMillis, reply);
     Consumer<Reply> once = unlessAnswered(pendingCall, reply);
     Consumer<Reply> answer = given -> postReply(given, releasing(charge, once));
-    callCharged(lane, service -> submitInTime(service, request, pendingCall, answer), charge, once);
+    callCharged(
+        lane,
+        service -> submitInTime(service, request, sending, pendingCall, answer),
+        charge,
+        once);
   }
 
   /**
@@ -279,6 +301,7 @@ public final class ServiceBridge {
   public void submitRecorded(
       AdminAction action,
       Request request,
+      Sending sending,
       long timeoutMillis,
       RequestCharge charge,
       Consumer<Reply> reply) {
@@ -293,7 +316,7 @@ public final class ServiceBridge {
                 .record(
                     action,
                     answer,
-                    recording -> submitInTime(service, request, pendingCall, recording)),
+                    recording -> submitInTime(service, request, sending, pendingCall, recording)),
         charge,
         once);
   }
@@ -430,6 +453,15 @@ public final class ServiceBridge {
    */
   public void submitInTime(
       Service service, Request request, PendingCall pendingCall, Consumer<Reply> reply) {
+    submitInTime(service, request, Sending.NOW, pendingCall, reply);
+  }
+
+  private void submitInTime(
+      Service service,
+      Request request,
+      Sending sending,
+      PendingCall pendingCall,
+      Consumer<Reply> reply) {
     long timeoutMillis = pendingCall.timeoutMillis();
     long waitedMillis = pendingCall.waitedMillis();
     EditStopwatch stopwatch = pendingCall.stopwatch();
@@ -437,7 +469,7 @@ public final class ServiceBridge {
     if (timeoutMillis == 0 || waitedMillis > timeoutMillis / 2 || !pendingCall.take()) {
       timed.accept(behind());
     } else {
-      service.submit(request, timeoutMillis - waitedMillis, timed);
+      service.submit(request, sending, timeoutMillis - waitedMillis, timed);
     }
   }
 

@@ -91,6 +91,16 @@ final class CatalogRoutes {
     exchange.ask(request, waitMillis + RequestValidator.timeoutMillis(message));
   }
 
+  static void revision(HttpRoutes.Exchange exchange) {
+    RequestValidator bearer = exchange.bearer();
+    String board = RequestValidator.boardId(exchange.board());
+    if (!bearer.rights().mayManage(board)) {
+      bearer.readable(board);
+    }
+    long timeoutMillis = RequestValidator.timeoutMillis(exchange.message());
+    exchange.ask(new CatalogRequest.ReadRevision(board, List.of()), timeoutMillis);
+  }
+
   static void label(HttpRoutes.Exchange exchange) {
     RequestValidator bearer = exchange.bearer();
     String board = bearer.writable(exchange.board());

@@ -25,10 +25,28 @@ final class Errand {
   private final HttpRoutes.Exchange exchange;
   private final ServiceBridge bridge;
   private final long startNanos = System.nanoTime();
+  private Consumer<Reply> onFailure;
 
   Errand(HttpRoutes.Exchange exchange, ServiceBridge bridge) {
     this.exchange = exchange;
     this.bridge = bridge;
+    this.onFailure = exchange::refuse;
+  }
+
+  /** Hands the next failure of a step to this action, instead of answering with it. */
+  void onFailure(Consumer<Reply> action) {
+    onFailure = action;
+  }
+
+  private void fail(Reply failure) {
+    Consumer<Reply> action = onFailure;
+    onFailure = exchange::refuse;
+    action.accept(failure);
+  }
+
+  /** Goes on with the cluster's format. */
+  void withFormat(Consumer<Integer> then) {
+    exchange.charged(charge -> bridge.ask(Service::format, charge, step(then), this::fail));
   }
 
   private long leftMillis() {
@@ -50,7 +68,7 @@ final class Errand {
 
   /** Submits a request, and goes on if its answer is of the expected type. */
   <T extends Answer> void ask(Request request, Class<T> expected, Consumer<T> then) {
-    ask(request, expected, then, exchange::refuse);
+    ask(request, expected, then, this::fail);
   }
 
   /** Like {@link #ask}, but goes on in another way if the history no longer has the answer. */
@@ -65,7 +83,7 @@ final class Errand {
               && it.reason() == Answer.Invalid.Reason.GONE) {
             ifGone.run();
           } else {
-            exchange.refuse(reply);
+            fail(reply);
           }
         });
   }
@@ -88,12 +106,9 @@ final class Errand {
         });
   }
 
-  /** Submits the last request, whose reply is the errand's. */
-  void finishWith(Request request) {
-    exchange.charged(
-        charge ->
-            bridge.submit(
-                request, leftMillis(), charge, reply -> exchange.respond(HttpResponses.of(reply))));
+  /** Submits a request that may have an effect. Whatever its reply is, the errand goes on. */
+  void submit(Request request, Consumer<Reply> then) {
+    exchange.charged(charge -> bridge.submit(request, leftMillis(), charge, then));
   }
 
   /** Goes on with the app of this name, if it can do what the type stands for. */
@@ -112,13 +127,12 @@ final class Errand {
                                     + GuardedApp.withoutVersion(name)
                                     + " has no "
                                     + ability)));
-    exchange.charged(charge -> bridge.ask(Service::apps, charge, step(choose), exchange::refuse));
+    exchange.charged(charge -> bridge.ask(Service::apps, charge, step(choose), this::fail));
   }
 
   /** Does work on states of so many bytes, away from the event loop. */
   <T> void compute(long bytes, Supplier<T> work, Consumer<T> then) {
-    exchange.charged(
-        unused -> bridge.compute(bytes, leftMillis(), work, step(then), exchange::refuse));
+    exchange.charged(unused -> bridge.compute(bytes, leftMillis(), work, step(then), this::fail));
   }
 
   private <T> Consumer<T> step(Consumer<T> action) {
@@ -126,7 +140,7 @@ final class Errand {
       try {
         action.accept(value);
       } catch (RequestDeniedException denial) {
-        exchange.refuse(new Reply(denial.answer(), null));
+        fail(new Reply(denial.answer(), null));
       }
     };
   }

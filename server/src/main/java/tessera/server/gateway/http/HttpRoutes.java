@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,6 +40,7 @@ import tessera.api.Quota;
 import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.api.Sending;
 import tessera.api.Service;
 import tessera.api.StallDetector;
 import tessera.base.Formats;
@@ -120,7 +122,7 @@ public final class HttpRoutes {
           new Route(GET, "/v1/boards/([^/]*)/history", RequestKind.HISTORY, Exchange::history),
           new Route(GET, "/v1/boards/([^/]*)/retention", Exchange::retention),
           new Route(PUT, "/v1/boards/([^/]*)/retention", RequestKind.RETAIN, Exchange::retain),
-          new Route(POST, "/v1/boards/([^/]*)/revert", RequestKind.REVERT, DiffRoutes::revert),
+          new Route(POST, "/v1/boards/([^/]*)/revert", RequestKind.REVERT, RevertRoute::serve),
           new Route(POST, "/v1/diffs", RequestKind.DIFF, DiffRoutes::diff),
           new Route(POST, "/v1/previews", RequestKind.PREVIEW, PreviewRoute::preview),
           new Route(POST, CUT_PATH, RequestKind.CUT, Exchange::cut),
@@ -137,11 +139,14 @@ public final class HttpRoutes {
           new Route(GET, "/v1/audit", RequestKind.AUDIT, Exchange::audit),
           new Route(GET, "/v1/openapi.json", Exchange::describe),
           command(GET, "/v1/status", it -> new Command.Status()),
+          command(GET, "/v1/revision", it -> new Command.FindRevision(List.of())),
+          new Route(GET, "/v1/boards/([^/]*)/revision", CatalogRoutes::revision),
           new Route(GET, "/v1/boards", RequestKind.LIST, CatalogRoutes::list),
           new Route(POST, "/v1/changes", RequestKind.CHANGES, CatalogRoutes::changes),
           new Route(GET, "/v1/search", RequestKind.SEARCH, CatalogRoutes::search),
           new Route(DELETE, "/v1/boards/([^/]*)", RequestKind.DELETE, CatalogRoutes::delete),
-          new Route(POST, "/v1/boards/([^/]*)/undelete", CatalogRoutes::undelete),
+          new Route(
+              POST, "/v1/boards/([^/]*)/undelete", RequestKind.ORDER, CatalogRoutes::undelete),
           new Route(PATCH, "/v1/boards/([^/]*)/labels", RequestKind.LABEL, CatalogRoutes::label),
           command(
               GET,
@@ -152,17 +157,37 @@ public final class HttpRoutes {
               "/v1/boards/([^/]*)/resize",
               RequestKind.RESIZE,
               it -> CommandParser.resize(it.message())),
-          command(POST, "/v1/servers/([^/]*)/drain", it -> new Command.Drain(it.server())),
-          command(POST, "/v1/servers/([^/]*)/undrain", it -> new Command.Undrain(it.server())),
+          command(
+              POST,
+              "/v1/servers/([^/]*)/drain",
+              RequestKind.ORDER,
+              it -> new Command.Drain(it.server())),
+          command(
+              POST,
+              "/v1/servers/([^/]*)/undrain",
+              RequestKind.ORDER,
+              it -> new Command.Undrain(it.server())),
           command(
               POST,
               "/v1/ok-to-stop",
               RequestKind.CHECK_STOP,
               it -> CommandParser.checkStop(it.message())),
           command(POST, "/v1/upgrade/finalize", it -> new Command.FinalizeUpgrade()),
-          command(POST, "/v1/replacement/pause", it -> new Command.PauseReplacement(true)),
-          command(POST, "/v1/replacement/resume", it -> new Command.PauseReplacement(false)),
-          command(POST, "/v1/servers/([^/]*)/remove", it -> new Command.Remove(it.server())),
+          command(
+              POST,
+              "/v1/replacement/pause",
+              RequestKind.ORDER,
+              it -> new Command.PauseReplacement(true)),
+          command(
+              POST,
+              "/v1/replacement/resume",
+              RequestKind.ORDER,
+              it -> new Command.PauseReplacement(false)),
+          command(
+              POST,
+              "/v1/servers/([^/]*)/remove",
+              RequestKind.ORDER,
+              it -> new Command.Remove(it.server())),
           command(POST, "/v1/vouch", RequestKind.VOUCH, it -> CommandParser.vouch(it.message())),
           command(
               POST,
@@ -322,6 +347,8 @@ public final class HttpRoutes {
     private final RequestKind kind;
     private final @Nullable String board;
     private final Map<String, List<String>> query;
+    private final LongSupplier waitedMillis = bridge.newAgeMeter();
+    private final long unreadMillis = waitedMillis.getAsLong();
     private @Nullable ClientRequest parsed;
     private boolean changesNothing;
     private boolean isProbe;
@@ -881,6 +908,7 @@ public final class HttpRoutes {
           parsed.timeoutMillis = count("timeoutMs");
         }
         RequestValidator.timeoutMillis(parsed);
+        count("revision");
         parsed.atLeast = count("atLeast");
         parsed.after = kind == RequestKind.LIST ? ClientRequest.ABSENT : count("after");
         parsed.limit = count("limit");
@@ -963,6 +991,12 @@ public final class HttpRoutes {
     private void submitRecorded(
         RequestValidator bearer, Request request, ClientRequest message, Consumer<Reply> answer) {
       long timeoutMillis = RequestValidator.timeoutMillis(message);
+      long revision = count("revision");
+      var sending =
+          new Sending(
+              revision == ClientRequest.ABSENT ? Sending.UNNAMED : revision,
+              unreadMillis,
+              waitedMillis);
       String command = call.head().headers().get(AdminAction.COMMAND_HEADER);
       Optional<AdminAction> action =
           AdminAction.of(bearer.rights().subject(), request)
@@ -970,9 +1004,9 @@ public final class HttpRoutes {
       charged(
           charge -> {
             if (action.isPresent()) {
-              bridge.submitRecorded(action.get(), request, timeoutMillis, charge, answer);
+              bridge.submitRecorded(action.get(), request, sending, timeoutMillis, charge, answer);
             } else {
-              bridge.submit(request, timeoutMillis, charge, answer);
+              bridge.submit(request, sending, timeoutMillis, charge, answer);
             }
           },
           answer);

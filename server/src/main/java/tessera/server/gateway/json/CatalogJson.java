@@ -13,6 +13,8 @@ final class CatalogJson {
   static void write(JsonWriter json, CatalogAnswer answer) {
     if (answer instanceof CatalogAnswer.Marks found) {
       labels(json.field("board", found.board()), found.marks().labels());
+    } else if (answer instanceof CatalogAnswer.Revision present) {
+      json.field("revision", present.number());
     } else if (answer instanceof CatalogAnswer.Heads page) {
       boards(json, page);
     } else if (answer instanceof CatalogAnswer.Page page) {

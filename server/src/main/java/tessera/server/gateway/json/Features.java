@@ -21,7 +21,8 @@ final class Features {
           new Feature("listing", Formats.BOARD_MARKS),
           new Feature("search", Formats.BOARD_MARKS),
           new Feature("revocation", 0),
-          new Feature("quotas", Formats.BOARD_MARKS));
+          new Feature("quotas", Formats.BOARD_MARKS),
+          new Feature("revisions", Formats.REVISIONS));
 
   private Features() {}
 
