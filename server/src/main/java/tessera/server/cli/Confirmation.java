@@ -8,11 +8,8 @@ final class Confirmation {
   private Confirmation() {}
 
   /** Throws if there is a terminal, and the person at it does not type {@code name}. */
-  @SuppressWarnings("SystemConsoleNull")
   static void onTerminal(String warning, String name) {
-    // Without this, Java 22 to 24 return a console even if there is no terminal.
-    System.setProperty("jdk.console", "java.base");
-    Console terminal = System.console();
+    Console terminal = Terminal.console();
     if (terminal != null) {
       String typed = terminal.readLine("%s%nType %s to go on: ", warning, name);
       if (typed == null || !typed.strip().equals(name)) {

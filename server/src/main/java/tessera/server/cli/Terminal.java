@@ -3,12 +3,14 @@ package tessera.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import org.jspecify.annotations.Nullable;
 import tessera.server.runtime.StartupException;
 
 /**
@@ -36,9 +38,16 @@ public final class Terminal extends FilterOutputStream {
         new Terminal(new BufferedOutputStream(new FileOutputStream(descriptor))), true, UTF_8);
   }
 
+  /** Returns null unless a person is at a terminal. */
+  static @Nullable Console console() {
+    // Without this, Java 22 to 24 return a console even if there is no terminal.
+    System.setProperty("jdk.console", "java.base");
+    return System.console();
+  }
+
   /** Prints a file's text, which must arrive unchanged unless a person is reading it. */
   static void printData(String text) {
-    if (System.console() != null) {
+    if (console() != null) {
       System.out.print(text.replace("\r\n", "\n"));
       return;
     }
