@@ -46,4 +46,5 @@ We had hoped to delete the directory's note that a board needs its absentees. It
 | A stand-in does not notice a death while the directory has no majority. | It now asks its group, and copies in any case. |
 | A leaver without memory or room takes along edits that the others have cut. | It parks them, and the newcomer still wants them. |
 | A replica takes a snapshot, and all its donors are lost before it has copied the history. | No fix is possible, short of refusing to serve until the copy has ended: the edits were on no surviving disk. They are listed as lost. |
+| A copy that takes pages from several donors misses a day's first base. | Not real. The first edit of a day is the same on all replicas, and each gives it a base unless it lacks the memory. |
 | A kept copy never lends its last edit. | Nothing shows that this edit became safe, so the board may have another under its number. It stays readable in the copy. |

@@ -267,9 +267,12 @@ public final class BoardTable {
 
   /** Returns whether this lane takes no edits, because it cannot write its log or its history. */
   public boolean lacksRoom() {
-    return archive().isStuck()
-        || archive().isFull()
-        || (resources.log().isDiskFull() && resources.log().isExhausted());
+    return archive().isStuck() || (resources.log().isDiskFull() && resources.log().isExhausted());
+  }
+
+  /** Returns whether this lane counts for no majority of {@link HistoryRoom}. */
+  public boolean isHistoryFull() {
+    return archive().isFull();
   }
 
   /** Returns how much of their room the histories on this server's disk take. */

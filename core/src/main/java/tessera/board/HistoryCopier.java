@@ -190,7 +190,10 @@ public final class HistoryCopier {
     boards.usePeerPages(new PeerPageReader(self, sender, clock));
   }
 
-  /** Whether any replica {@linkplain EditHistory#isIncomplete has yet to complete its history}. */
+  /**
+   * Whether any replica {@linkplain EditHistory#isIncomplete has yet to complete its history}. A
+   * spare copy does not count, since it may wait for room or for its absentee.
+   */
   public boolean isBusy() {
     return !incomplete.isEmpty();
   }
@@ -298,15 +301,11 @@ public final class HistoryCopier {
     if (board.editHistory().isIncomplete()
         && !board.isCatchingUp()
         && !board.group().isFrozen()
-        && !isPutOff(board)) {
+        && !plan.isSpareCopy(board.group())) {
       incomplete.add(id);
     } else if (incomplete.remove(id)) {
       announcer.setWithin(0);
     }
-  }
-
-  private boolean isPutOff(Board board) {
-    return !archive.hasRoomToSpare() && plan.isSpareCopy(board.group());
   }
 
   private void onClosed(GroupId id) {
@@ -448,7 +447,8 @@ public final class HistoryCopier {
       } else if (!board.needsWholeHistory()) {
         history.discardThrough(range.last());
         resume();
-      } else if (isPutOff(board) || archive.isFull()) {
+      } else if (archive.isFull()
+          || (!archive.hasRoomToSpare() && plan.isSpareCopy(board.group()))) {
         noteProgress(board);
         restFor(PUT_OFF_NANOS);
       } else {

@@ -264,6 +264,7 @@ final class StopCheck {
   /** A newcomer is admitted only after it has caught up, so until then it costs no majority. */
   private boolean works(ServerId lane, BoardEntry board) {
     return stays(lane)
+        && (board.isDirectory() || !requireNonNull(vitals.get(lane.host())).hasFullHistory())
         && !(board.roster().contains(lane)
             && unfit.contains(new Replica(lane, board.group().number())));
   }

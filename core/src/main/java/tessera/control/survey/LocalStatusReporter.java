@@ -128,6 +128,7 @@ public final class LocalStatusReporter {
 
   private Report.Histories histories() {
     return new Report.Histories(
+        boards.isHistoryFull(),
         boards.all().stream()
             .flatMap(HistoryCopier::cutsOf)
             .sorted(Comparator.comparing(Report.Gap::board))

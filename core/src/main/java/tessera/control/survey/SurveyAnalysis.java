@@ -59,9 +59,10 @@ public final class SurveyAnalysis {
       return server != null && server.incarnationOf(lane.lane()) != 0;
     }
 
-    boolean lacksRoom(ServerId lane) {
+    boolean lacksRoom(ServerId lane, BoardEntry board) {
       Report.Vitals server = vitals.get(lane.host());
-      return server != null && server.lacksRoomOn(lane);
+      return server != null
+          && (server.lacksRoomOn(lane) || (server.hasFullHistory() && !board.isDirectory()));
     }
 
     List<Report.Replica> replicasOf(BoardEntry board) {
@@ -410,7 +411,8 @@ public final class SurveyAnalysis {
   /** Such a board has its majority and serves reads, but refuses every edit. */
   private Optional<Report.Trouble> lackOfRoom(BoardEntry board) {
     List<ServerId> roster = board.roster().servers();
-    List<String> full = roster.stream().filter(first::lacksRoom).map(ServerId::toString).toList();
+    List<String> full =
+        roster.stream().filter(it -> first.lacksRoom(it, board)).map(ServerId::toString).toList();
     long writing = roster.stream().filter(first::runs).count() - full.size();
     return full.isEmpty() || writing > roster.size() / 2
         ? Optional.empty()

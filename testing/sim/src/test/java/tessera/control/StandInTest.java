@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,6 @@ import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
-import tessera.sim.world.SimulatedDisk;
 
 /** Tests how boards without a member to spare take stand-ins, and give them up again. */
 class StandInTest extends FleetScenario {
@@ -114,6 +112,37 @@ class StandInTest extends FleetScenario {
   }
 
   @Test
+  void aStandInCopiesIntoItsLastRoomOnlyOnceNoMajorityHasTheHistory() {
+    beginWith(5, layout(4).withSmallSettings(), 3);
+    SimulatedBoard board = boards.get(0);
+    ServerId absentee = memberOtherThan(A);
+    ServerId standIn =
+        fleet.serverIds().stream().filter(it -> !board.isOn(it)).findAny().orElseThrow();
+    ServerId regular = memberOtherThan(A, absentee);
+    SimulatedBoard filler = fleet.createBoard("filler", standIn, absentee, regular);
+    for (int i = 0; i < EDITS; i++) {
+      String[] ops = {
+        Ops.book("c", "B1", 0, 5), Ops.annotateWithNoise("c", 3_500, i), Ops.cancel("c")
+      };
+      fleet.runUntil(fleet.planner("bulk").submit(filler, ops)::isConfirmed);
+    }
+    edit(board, EDITS);
+    fleet.runFor(HALF_A_MINUTE);
+    long bytes = fleet.server(standIn).metric("archive_bytes");
+    fleet.server(standIn).folder().disks().forEach(disk -> disk.archive().allow(bytes / 4 * 5));
+    long archived = archivedOn(standIn);
+    fleet.crash(absentee);
+    fleet.runFor(Duration.ofMinutes(1));
+    assertThat(status(A).copying()).singleElement().matches(it -> !it.needsWait());
+    assertThat(archivedOn(standIn)).isLessThan(archived + EDITS / 2);
+
+    fleet.crash(regular);
+    fleet.runFor(Duration.ofSeconds(10));
+
+    assertThat(archivedOn(standIn)).isGreaterThanOrEqualTo(archived + EDITS);
+  }
+
+  @Test
   void anAbsenteeWithTheLastHistoryMayNotBeStopped() {
     ServerId absentee = leaveTheLastHistoryWithAnAbsentee();
 
@@ -123,7 +152,7 @@ class StandInTest extends FleetScenario {
 
   @Test
   void anAbsenteeMayBeStoppedWhileTheMembersHaveTheHistory() {
-    ServerId absentee = takeAStandIn(unused -> {});
+    ServerId absentee = takeAStandIn();
 
     assertThat(ask(new Command.CheckStop(List.of(absentee)), A))
         .hasFieldOrPropertyWithValue("okToStop", true);
@@ -131,7 +160,7 @@ class StandInTest extends FleetScenario {
 
   @Test
   void aResizeKeepsAnAbsenteeWhoseHistoryIsTheLastUnnoticed() {
-    ServerId absentee = takeAStandIn(unused -> {});
+    ServerId absentee = takeAStandIn();
     loseHistoryFiles();
 
     order(new Command.Resize("b0", 4), A);
@@ -428,16 +457,9 @@ class StandInTest extends FleetScenario {
   }
 
   private ServerId leaveTheLastHistoryWithAnAbsentee() {
-    beginWith(5, layout(6).withSmallSettings(), 3);
-    SimulatedBoard board = boards.get(0);
-    ServerId absentee = memberOtherThan(A);
-    edit(board, EDITS);
-    fleet.runFor(Duration.ofMinutes(2));
-    fleet.crash(absentee);
-    fleet.runFor(HALF_A_MINUTE);
-
+    ServerId absentee = takeAStandIn();
     loseHistoryFiles();
-    fleet.restart(board.roster().toArray(ServerId[]::new));
+    fleet.restart(boards.get(0).roster().toArray(ServerId[]::new));
     fleet.runFor(HALF_A_MINUTE);
     assertThat(status(A).copying()).isNotEmpty();
     return absentee;
@@ -452,13 +474,10 @@ class StandInTest extends FleetScenario {
   }
 
   /** Returns the absentee. */
-  private ServerId takeAStandIn(Consumer<SimulatedDisk> onSpareDisks) {
+  private ServerId takeAStandIn() {
     beginWith(5, layout(6).withSmallSettings(), 3);
     ServerId absentee = memberOtherThan(A);
     edit(boards.get(0), EDITS);
-    fleet.servers().stream()
-        .filter(it -> !boards.get(0).isOn(it.id()))
-        .forEach(it -> it.folder().disks().forEach(onSpareDisks));
     fleet.runFor(Duration.ofMinutes(2));
     fleet.crash(absentee);
     fleet.runFor(HALF_A_MINUTE);

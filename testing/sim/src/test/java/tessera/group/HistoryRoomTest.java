@@ -41,7 +41,7 @@ final class HistoryRoomTest extends HistoryScenario {
     Answer last = fill();
 
     assertThat(last).isInstanceOf(Answer.Refused.class).asString().contains("lower a retention");
-    assertThat(status().troubles()).extracting(Report.Trouble::problem).contains("no_room");
+    assertThat(status().troubles()).extracting(Report.Trouble::problem).containsExactly("no_room");
     assertThat(fleet.server(D).metric("archive_full_percent")).isEqualTo(100);
     assertThat(wholeCopies()).isEqualTo(3);
   }
@@ -116,6 +116,21 @@ final class HistoryRoomTest extends HistoryScenario {
     assertThat(fleet.server(F).metric("archive_full_percent")).isLessThan(50);
     assertThat(status().copying()).isEmpty();
     assertThat(status().lostHistory()).isEmpty();
+  }
+
+  @Test
+  void noMemberMayStopBesideOneThatHasJustFilled() {
+    beginOnSmallDisks(F);
+    while (fleet.server(F).metric("log_disk_full") == 0) {
+      for (int i = 0; i < 10; i++) {
+        attemptLargeEdit();
+      }
+      fleet.runFor(ofSeconds(5));
+    }
+
+    assertThat(status().copying()).isEmpty();
+    assertThat(mayStop(D)).isFalse();
+    assertThat(mayStop(F)).isTrue();
   }
 
   @Test
@@ -201,12 +216,18 @@ final class HistoryRoomTest extends HistoryScenario {
     }
   }
 
-  /** Makes edits until one fails or the small disks cannot have them all. Gives the last answer. */
+  /**
+   * Makes edits until they keep failing, or the small disks cannot have them all, and gives the
+   * last answer. A merge can free a little room after the first refusal.
+   */
   private Answer fill() {
     Answer answer = attemptLargeEdit();
     while (answer instanceof Answer.Confirmed && board.seq() < TOO_MANY) {
       fleet.runFor(Duration.ofMillis(10));
-      answer = attemptLargeEdit();
+      if (!(attemptLargeEdit() instanceof Answer.Confirmed)) {
+        fleet.runFor(ofSeconds(10));
+        answer = attemptLargeEdit();
+      }
     }
     fleet.runFor(ofSeconds(10));
     return answer;
