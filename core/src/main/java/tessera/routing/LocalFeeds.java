@@ -34,7 +34,7 @@ final class LocalFeeds {
     if (board == null) {
       return null;
     } else if (board.seemsDeleted()) {
-      return LocalReplicaHandler.isStalled(board) ? null : new DeletionNotice(board, feed);
+      return board.canTakeEdits() ? new DeletionNotice(board, feed) : null;
     }
     var tap = new Tap(group, board, after, feed);
     taps.computeIfAbsent(group, unused -> new LinkedHashSet<>()).add(tap);

@@ -242,6 +242,7 @@ final class WatchSubscriptions {
         return;
       }
       route = now;
+      candidates = null;
       acceptsStalledFeed = cursor.isStalled();
       if (leavingStalledFeed || !openLocalFeed()) {
         beginPass();
@@ -425,6 +426,8 @@ final class WatchSubscriptions {
       dropFeed();
       if (wasOpen) {
         searchAfter(RESUME_PAUSE_NANOS);
+      } else if (candidates == null) {
+        beginPass(); // It was the local replica's, which is tried before any pass.
       } else {
         run();
       }

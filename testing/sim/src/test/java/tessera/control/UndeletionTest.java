@@ -74,6 +74,24 @@ class UndeletionTest extends FleetScenario {
     confirm(board, G);
   }
 
+  /** The watch is first offered to F's replica, which still takes the board for deleted. */
+  @Test
+  void aWatchBeginsOnAReplicaThatHasYetToHearOfTheUndeletion() {
+    begin(1, 7);
+    var board = fleet.createBoard("north", D, E, F);
+    setDeleted("north", true, D);
+    fleet.runFor(Duration.ofSeconds(1));
+    List.of(D, E).forEach(member -> fleet.network().hold(member, F));
+    setDeleted("north", false, D);
+    var watch = fleet.planner("wanda").via(F).withAttempts(1).watch(board);
+    fleet.runFor(Duration.ofMillis(10));
+
+    fleet.heal();
+
+    fleet.runFor(Duration.ofSeconds(1));
+    assertThat(watch.isUpToDate()).isTrue();
+  }
+
   @Test
   void aMoveToOrFromADeletedBoardIsAppliedNowhere() {
     begin(1, 7);
