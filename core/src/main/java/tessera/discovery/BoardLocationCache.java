@@ -26,8 +26,7 @@ import tessera.runtime.Clock;
 
 /**
  * Looks up boards that this server's excerpt lacks by asking a keeper, and caches the results. Like
- * a mirror, the cache may be stale. An entry is corrected when the board's former members refuse a
- * request.
+ * a mirror, the cache may be stale. An entry is renewed when a request fails on it.
  */
 public final class BoardLocationCache {
   static final int MAX_REMEMBERED = 4_096;
@@ -174,6 +173,14 @@ public final class BoardLocationCache {
 
   private boolean isTrusted(CachedLocation location) {
     return clock.nanos() - location.fetchedNanos() < TRUSTED_NANOS;
+  }
+
+  /** Renews a board's entry in the background, if it has one that is not recent. */
+  void refreshIfOld(String board) {
+    CachedLocation cached = cache.get(board);
+    if (cached != null && !isTrusted(cached)) {
+      refresh(board);
+    }
   }
 
   /** Starts a background lookup, unless one is in progress. */

@@ -1,6 +1,7 @@
 package tessera.discovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,8 +25,8 @@ import tessera.directory.BoardEntry;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.group.api.GroupId;
+import tessera.routing.FailureHandler;
 import tessera.routing.LocalRoute;
-import tessera.routing.RefusalHandler;
 import tessera.routing.Route;
 import tessera.routing.Router;
 import tessera.routing.RoutingRefusals;
@@ -37,6 +38,9 @@ import tessera.runtime.Clock;
 public final class BoardResolver {
   /** How long a refusal is held back while the directory is asked whether the route was stale. */
   private static final long RECHECK_NANOS = MILLISECONDS.toNanos(750);
+
+  /** A deadline may fire slightly early, and a request that has timed out must not start again. */
+  private static final long LAST_CALL_NANOS = RECHECK_NANOS / 8;
 
   /**
    * How often refusals may make this server check its mirror against the directory. In between it
@@ -64,7 +68,7 @@ public final class BoardResolver {
    */
   private final Map<String, LocalRoute> localRoutes = new HashMap<>();
 
-  private final RefusalHandler refusals = this::onRefused;
+  private final FailureHandler failures = this::onFailed;
   private long nextVerifyNanos;
 
   public BoardResolver(
@@ -295,7 +299,7 @@ public final class BoardResolver {
           new Reply(
               RoutingRefusals.catchingUp("this server can't keep up; ask another"), relief, true));
     } else {
-      router.submit(route, local, request, deadlineNanos, refusals, reply);
+      router.submit(route, local, request, deadlineNanos, failures, reply);
     }
   }
 
@@ -311,18 +315,46 @@ public final class BoardResolver {
     return local;
   }
 
-  private void onRefused(
-      Route route,
-      Request request,
+  private void onFailed(
+      Route route, Request request, long deadlineNanos, Reply failure, Consumer<Reply> reply) {
+    Consumer<Route> retry = other -> submit(other, null, request, deadlineNanos, reply);
+    Consumer<Answer> failed = answer -> reply.accept(new Reply(answer, null));
+    if (failure.answer() instanceof Answer.Refused refused) {
+      reconsider(route, refused, deadlineNanos, retry, failed);
+    } else if (failure.answer() instanceof Answer.Invalid gone) {
+      confirmGone(route, gone, deadlineNanos, retry, failed);
+    } else {
+      locations.refreshIfOld(route.board());
+      reply.accept(failure);
+    }
+  }
+
+  /** History is gone only if the members that the board has now have said so. */
+  private void confirmGone(
+      Route tried,
+      Answer gone,
       long deadlineNanos,
-      Answer.Refused refused,
-      Consumer<Reply> reply) {
-    reconsider(
-        route,
-        refused,
-        deadlineNanos,
-        other -> submit(other, null, request, deadlineNanos, reply),
-        answer -> reply.accept(new Reply(answer, null)));
+      Consumer<Route> other,
+      Consumer<Answer> failed) {
+    Consumer<Route> found =
+        listed -> {
+          Route now = requireNonNullElse(latest(listed), listed);
+          if (now.group().equals(tried.group())
+              && tried.roster().servers().containsAll(now.roster().servers())) {
+            failed.accept(gone);
+          } else if (deadlineNanos - clock.nanos() < LAST_CALL_NANOS) {
+            failed.accept(RoutingRefusals.historyInDoubt());
+          } else {
+            other.accept(now);
+          }
+        };
+    if (mirror.isWhole()
+        || mirror.directory().boardOf(tried.group()) != null
+        || boards.get(tried.group()) != null) {
+      found.accept(tried);
+    } else {
+      locations.fetch(new Command.Locate(tried.board(), false), deadlineNanos, found, failed);
+    }
   }
 
   /**
@@ -349,9 +381,10 @@ public final class BoardResolver {
             || (refused.reason() == Answer.Refused.Reason.NO_MAJORITY
                 && boards.get(tried.group()) == null);
     if (!mayHaveMoved) {
+      // The one member that is left of a cached roster may refuse for ever.
+      locations.refreshIfOld(tried.board());
       failed.accept(refused);
-    } else if (deadlineNanos - clock.nanos() < RECHECK_NANOS / 8) {
-      // A deadline may fire slightly early, and a request that has timed out must not start again.
+    } else if (deadlineNanos - clock.nanos() < LAST_CALL_NANOS) {
       recheck(tried.board());
       failed.accept(refused);
     } else {

@@ -86,10 +86,10 @@ final class RequestForwarder {
       @Nullable LocalRoute local,
       Request request,
       long deadlineNanos,
-      RefusalHandler refusals,
+      FailureHandler failures,
       Consumer<Reply> reply) {
     open.increment();
-    var forwarded = new ForwardedRequest(route, local, request, deadlineNanos, refusals, reply);
+    var forwarded = new ForwardedRequest(route, local, request, deadlineNanos, failures, reply);
     if (open.value() > MAX_OPEN) {
       forwarded.fail(RoutingRefusals.overloaded(self + " has too many requests open"));
     } else if (request instanceof Request.HistoryCopy copy && copy.isPacked()) {
@@ -131,7 +131,7 @@ final class RequestForwarder {
       implements Runnable, Consumer<Answer> {
     private final Route route;
     private final @Nullable LocalRoute local;
-    private final RefusalHandler refusals;
+    private final FailureHandler failures;
     private final Request request;
     private final Consumer<Reply> reply;
     private final long deadlineNanos;
@@ -160,11 +160,11 @@ final class RequestForwarder {
         @Nullable LocalRoute local,
         Request request,
         long deadlineNanos,
-        RefusalHandler refusals,
+        FailureHandler failures,
         Consumer<Reply> reply) {
       this.route = route;
       this.local = local;
-      this.refusals = refusals;
+      this.failures = failures;
       this.request = request;
       this.reply = reply;
       this.deadlineNanos = deadlineNanos;
@@ -479,11 +479,14 @@ final class RequestForwarder {
       if (onDone != null) {
         onDone.run();
       }
-      if (answer instanceof Answer.Refused refused) {
-        refusals.onRefused(route, request, deadlineNanos, refused, reply);
+      boolean isSlow = monitoredServers.sendsClientsAway() && request instanceof Request.Edit;
+      var last = new Reply(answer, sooner, isSlow);
+      if (answer instanceof Answer.Refused
+          || answer instanceof Answer.Unknown
+          || (answer instanceof Answer.Invalid invalid && invalid.isGoneHere())) {
+        failures.onFailed(route, request, deadlineNanos, last, reply);
       } else {
-        boolean isSlow = monitoredServers.sendsClientsAway() && request instanceof Request.Edit;
-        reply.accept(new Reply(answer, sooner, isSlow));
+        reply.accept(last);
       }
     }
   }

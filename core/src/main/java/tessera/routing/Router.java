@@ -82,7 +82,7 @@ public final class Router {
    * one by the deadline, its answer is awaited for several seconds more.
    */
   public void submit(Route route, Request request, long deadlineNanos, Consumer<Reply> reply) {
-    submit(route, null, request, deadlineNanos, RefusalHandler.NONE, reply);
+    submit(route, null, request, deadlineNanos, FailureHandler.NONE, reply);
   }
 
   /**
@@ -96,9 +96,9 @@ public final class Router {
       @Nullable LocalRoute local,
       Request request,
       long deadlineNanos,
-      RefusalHandler refusals,
+      FailureHandler failures,
       Consumer<Reply> reply) {
-    forwarder.submit(route, local, request, deadlineNanos, refusals, reply);
+    forwarder.submit(route, local, request, deadlineNanos, failures, reply);
   }
 
   /** Returns the pacer that all of this lane's large requests share. */
