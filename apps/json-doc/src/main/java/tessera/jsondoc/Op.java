@@ -6,7 +6,9 @@ sealed interface Op {
 
   default boolean changes(Pointer place) {
     return !(this instanceof Test)
-        && (path().overlaps(place) || (this instanceof Move move && move.from().overlaps(place)));
+        && (path().overlaps(place)
+            || path().mayAppend(place)
+            || (this instanceof Move move && move.from().overlaps(place)));
   }
 
   /** An operation that brings a value of its own. */

@@ -41,6 +41,13 @@ record Pointer(String text, List<String> tokens) {
     return text.equals(other.text) || isInside(other) || other.isInside(this);
   }
 
+  /** Returns whether this names the end of an array, and the place is in one of its elements. */
+  boolean mayAppend(Pointer place) {
+    return text.endsWith("/-")
+        && place.isInside(parent())
+        && place.tokens.get(tokens.size() - 1).matches("[0-9]+");
+  }
+
   boolean isRoot() {
     return tokens.isEmpty();
   }

@@ -89,6 +89,16 @@ final class DocumentDiffTest {
   }
 
   @Test
+  void anAppendTouchesAnyElementOfItsArray() {
+    byte[] patch = bytes("[{'op':'add','path':'/queue/-','value':{'id':1}}]");
+
+    assertThat(
+            Stream.of("/queue", "/queue/1", "/queue/1/id", "/queue/x", "/queues/1")
+                .filter(it -> app.touches(it).test(patch)))
+        .containsExactly("/queue", "/queue/1", "/queue/1/id");
+  }
+
+  @Test
   void anEditTouchesWhatIsAboveAndBelowItsPaths() {
     byte[] patch =
         bytes("[{'op':'test','path':'/t','value':1},{'op':'move','from':'/a/b','path':'/c'}]");
