@@ -23,6 +23,10 @@ public record EraId(List<Start> starts) {
   public static final EraId FIRST = new EraId(List.of());
 
   private static final int MAX_STARTS = 8;
+
+  /** The upper half of the random part of an era that begins with a board's creation. */
+  private static final long CREATION = 0xc4ea_7e00L;
+
   private static final String FIRST_TEXT = "0";
   private static final Pattern START = Pattern.compile("\\.([0-9]{1,18})-([0-9a-f]{16})");
 
@@ -55,6 +59,22 @@ public record EraId(List<Start> starts) {
     var longer = new ArrayList<>(upTo(firstSeq - 1).starts);
     longer.add(new Start(firstSeq, random));
     return longer;
+  }
+
+  /** Returns the random part for the first era of a board that may follow another of its name. */
+  public static long randomOfCreation(long cluster) {
+    return CREATION << Integer.SIZE | Integer.toUnsignedLong(Long.hashCode(cluster));
+  }
+
+  /**
+   * Whether this is surely the era of another board, which has since been made under the same name.
+   * An id of the full length may no longer tell how its board began.
+   */
+  public boolean isOfBoardMadeAfter(EraId other) {
+    return !starts.isEmpty()
+        && starts.get(0).random() >>> Integer.SIZE == CREATION
+        && other.starts.size() < MAX_STARTS
+        && !other.starts.contains(starts.get(0));
   }
 
   /** Returns the id that the board had at this {@code seq}. */

@@ -33,7 +33,7 @@ public record FeedCursor(
   public enum Stage {
     /** Nothing yet. The board existed when the feed began, and starts at its oldest state. */
     AWAITS_OLDEST,
-    /** Likewise, but it starts at the present. */
+    /** Likewise, but it starts at the place's {@code seq}, which was then the present. */
     AWAITS_PRESENT,
     /** Its state at the place's {@code seq}. */
     PRESENT,
@@ -46,9 +46,13 @@ public record FeedCursor(
    * a new board of that name.
    */
   public record Place(Stage stage, EraId era, long seq) {
-    public static Place awaiting(boolean isPresentWanted) {
-      return new Place(
-          isPresentWanted ? Stage.AWAITS_PRESENT : Stage.AWAITS_OLDEST, EraId.FIRST, 0);
+    /**
+     * If a board's present is not known, only its oldest state is sure to precede its new edits.
+     */
+    public static Place awaiting(BoardHead head, boolean isPresentWanted) {
+      return isPresentWanted && head.isKnown()
+          ? new Place(Stage.AWAITS_PRESENT, head.era(), head.seq())
+          : new Place(Stage.AWAITS_OLDEST, EraId.FIRST, 0);
     }
 
     public boolean hasBegun() {

@@ -1,6 +1,7 @@
 package tessera.board;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.CatalogRequest;
 import tessera.api.EraMark;
@@ -21,6 +22,7 @@ public final class BoardQueries {
   private final CommitParticipant participant;
   private final BoardSender sender;
   private final BoardResources resources;
+  private @Nullable TimeFence timeFence;
 
   BoardQueries(
       Board board,
@@ -109,6 +111,13 @@ public final class BoardQueries {
     } else {
       answer.accept(board.refusal());
     }
+  }
+
+  TimeFence timeFence() {
+    if (timeFence == null) {
+      timeFence = new TimeFence(board, sender, resources.clock());
+    }
+    return timeFence;
   }
 
   /** Returns false after giving a refusal. */

@@ -17,13 +17,12 @@ import tessera.app.DiffingApp;
 import tessera.board.history.FilteredPage;
 import tessera.board.history.HistoryScan;
 import tessera.board.history.PastState;
+import tessera.board.history.PeerHistory;
+import tessera.board.machine.BoardRefusals;
 import tessera.group.api.Holding;
 
 /** Answers the questions about one board's past. */
 record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
-  /** A client whose clock is this far ahead still means the present. */
-  private static final long CLOCK_TOLERANCE_MILLIS = 2_000;
-
   /** A filter then returns what it has found, and says where to go on. */
   private static final long FILTER_NANOS = SECONDS.toNanos(1);
 
@@ -34,6 +33,8 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
       whenCurrent(answer, () -> atSeq(at, answer));
     } else if (request instanceof PastRequest.AsOf asOf) {
       whenCurrent(answer, () -> asOf(asOf, answer));
+    } else if (request instanceof PastRequest.Filter filter && filter.after() == PastRequest.OPEN) {
+      ifOldestIsHere(answer, () -> whenCurrent(answer, () -> filter(filter, answer)));
     } else if (request instanceof PastRequest.Filter filter) {
       whenCurrent(answer, () -> filter(filter, answer));
     } else if (request instanceof PastRequest.WithBases page) {
@@ -42,7 +43,8 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
       var read = new Request.Read(request.board(), OptionalLong.empty());
       board.queries().read(read, given -> answer.accept(asPast(given)));
     } else if (request instanceof PastRequest.Reach reach) {
-      board.queries().retention(reach.asRetention(), given -> addOldestState(reach, given, answer));
+      Consumer<Answer> reported = given -> addOldestState(reach, given, answer);
+      ifOldestIsHere(answer, () -> board.queries().retention(reach.asRetention(), reported));
     } else {
       oldest((PastRequest.Oldest) request, answer);
     }
@@ -54,11 +56,31 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
         new PastRequest.AtSeq(request.board(), from),
         given -> {
           if (given instanceof Answer.Invalid it && it.reason() == Answer.Invalid.Reason.GONE) {
-            search(request, past -> past.oldestSeq(from + 1, past::atSeq), answer);
+            ifOldestIsHere(
+                answer,
+                () -> search(request, past -> past.oldestSeq(from + 1, past::atSeq), answer));
           } else {
             answer.accept(given);
           }
         });
+  }
+
+  /**
+   * Guards a request that begins with the oldest edit. A refusal passes it on to the next member,
+   * so the one whose history reaches back farthest answers it.
+   */
+  private void ifOldestIsHere(Consumer<Answer> answer, Runnable action) {
+    new PeerHistory(board, board.editHistory())
+        .judgeOlderEdits(
+            verdict -> {
+              if (!board.canAnswer()) {
+                answer.accept(board.refusal());
+              } else if (verdict == PeerHistory.Verdict.OVER) {
+                action.run();
+              } else {
+                answer.accept(BoardRefusals.lacksOldestEdits());
+              }
+            });
   }
 
   /** Unlike a read of the present, this need not wait for the board's holds. */
@@ -82,12 +104,18 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
     long boardMillis = board.machine().content().timeMillis();
     long nowMillis =
         Math.max(boardMillis, Math.max(resources.clock().wallMillis(), board.agreedWallMillis()));
-    if (request.millis() > nowMillis + CLOCK_TOLERANCE_MILLIS) {
+    if (request.millis() > nowMillis + TimeFence.CLOCK_TOLERANCE_MILLIS) {
       answer.accept(
           notPossible(
               "that time is in the future: it is now " + nowMillis + " in Unix milliseconds"));
+      return;
+    }
+    Runnable find =
+        () -> search(request, past -> past.asOf(request.millis(), unchangedSinceMillis()), answer);
+    if (board.editHistory().lacksTimeOfLastEdit(board.seq())) {
+      find.run(); // Only the board's time dates its state, and a fence would make that later.
     } else {
-      search(request, past -> past.asOf(request.millis(), unchangedSinceMillis()), answer);
+      board.queries().timeFence().pass(request.millis(), answer, find);
     }
   }
 

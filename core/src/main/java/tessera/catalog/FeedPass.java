@@ -93,6 +93,7 @@ final class FeedPass {
   private final long deadlineNanos;
   private final Consumer<CatalogAnswer.Page> done;
   private final FeedCursor cursor;
+  private final boolean isFirstPage;
   private final SortedMap<String, Place> places;
   private final CatalogAnswer.Heads heads;
   private final long begunNanos;
@@ -118,12 +119,14 @@ final class FeedPass {
       BoardResolver resolver,
       Clock clock,
       FeedCursor cursor,
+      boolean isFirstPage,
       CatalogAnswer.Heads heads,
       long deadlineNanos,
       Consumer<CatalogAnswer.Page> done) {
     this.resolver = resolver;
     this.clock = clock;
     this.cursor = cursor;
+    this.isFirstPage = isFirstPage;
     this.places = cursor.places();
     this.heads = heads;
     this.deadlineNanos = deadlineNanos;
@@ -198,16 +201,24 @@ final class FeedPass {
     return heads.isFresh() && (head.trust() != BoardHead.Trust.CURRENT || head.seq() < place.seq());
   }
 
-  /** A board that is new to the cursor has lost edits if its first state is no longer kept. */
-  private static Turn turnOf(String board, @Nullable BoardHead head, @Nullable Place place) {
+  /**
+   * A board that is new to the cursor has lost edits if its first state is no longer kept. Once the
+   * consumer has a cursor, "now" is the place in it, and no longer the present.
+   */
+  private Turn turnOf(String board, @Nullable BoardHead head, @Nullable Place place) {
     var turn = new Turn(board, head);
     if (place == null) {
       turn.needState(Reason.GONE, OptionalLong.of(0));
     } else if (!place.hasBegun()) {
-      boolean isOldest = place.stage() == Stage.AWAITS_OLDEST;
-      turn.needState(Reason.START, isOldest ? OptionalLong.of(0) : OptionalLong.empty());
+      turn.needState(
+          Reason.START,
+          startsAtPresent(place) ? OptionalLong.empty() : OptionalLong.of(place.seq()));
     }
     return turn;
+  }
+
+  private boolean startsAtPresent(Place place) {
+    return isFirstPage && place.stage() == Stage.AWAITS_PRESENT;
   }
 
   /** This does not recurse, since a read may be answered within its call. */
@@ -287,10 +298,7 @@ final class FeedPass {
     } else if (isGone(given) && (turn.stateReason == null || turn.stateFrom.isPresent())) {
       onGone(turn);
     } else if (BoardRefusals.saysDeleted(given, turn.board)) {
-      Place last = places.remove(turn.board);
-      if (last != null && last.hasBegun()) {
-        add(new FeedEvent.Fate(turn.board, FeedEvent.Fate.Type.PURGED));
-      }
+      onPurged(turn.board);
     } else {
       unavailable.add(turn.board);
     }
@@ -314,12 +322,24 @@ final class FeedPass {
     queue.addFirst(turn);
   }
 
+  private void onPurged(String board) {
+    Place last = places.remove(board);
+    if (last != null && last.hasBegun()) {
+      add(new FeedEvent.Fate(board, FeedEvent.Fate.Type.PURGED));
+    }
+  }
+
   private void onState(Turn turn, CatalogAnswer.State state) {
     Place former = places.get(turn.board);
-    boolean isNew = former == null || former.stage() == Stage.AWAITS_OLDEST;
-    add(
-        new FeedEvent.State(
-            isNew && state.isFirst() ? Reason.CREATED : requireNonNull(turn.stateReason), state));
+    if (former != null
+        && former.stage() != Stage.AWAITS_OLDEST
+        && state.era().isOfBoardMadeAfter(former.era())) {
+      onPurged(turn.board);
+      turn.needState(Reason.GONE, OptionalLong.of(0));
+      queue.addFirst(turn);
+      return;
+    }
+    add(new FeedEvent.State(reasonFor(state, former, requireNonNull(turn.stateReason)), state));
     Stage stage = former != null && former.isDeleted() ? Stage.DELETED : Stage.PRESENT;
     var place = new Place(stage, state.era(), state.seq());
     places.put(turn.board, place);
@@ -327,6 +347,21 @@ final class FeedPass {
     if (turn.head != null && showsNews(turn.head, place)) {
       queue.add(turn);
     }
+  }
+
+  /**
+   * A board that was restored without its history has no record of the jump, and only its era shows
+   * that the consumer's edits may have been undone.
+   */
+  private Reason reasonFor(CatalogAnswer.State state, @Nullable Place former, Reason asked) {
+    if (former == null || former.stage() == Stage.AWAITS_OLDEST) {
+      return state.isFirst() ? Reason.CREATED : asked;
+    } else if (startsAtPresent(former)) {
+      return asked;
+    } else if (Math.max(state.seq(), former.seq()) > former.era().sharedThrough(state.era())) {
+      return Reason.JUMP;
+    }
+    return asked == Reason.START && state.seq() != former.seq() ? Reason.GONE : asked;
   }
 
   private void onRun(Turn turn, CatalogAnswer.Run run) {
@@ -367,7 +402,7 @@ final class FeedPass {
     long edits = 0;
     for (Turn turn : turns) {
       Place place = places.get(turn.board);
-      if (turn.head != null && (place == null || place.stage() != Stage.AWAITS_PRESENT)) {
+      if (turn.head != null) {
         edits += turn.head.editsAfter(place == null ? 0 : place.seq());
       }
     }

@@ -173,8 +173,9 @@ final class FeedRequests {
       requireNonNull(queueTimeout).cancel();
       if (cursor == null) {
         var first = new TreeMap<String, FeedCursor.Place>();
-        FeedCursor.Place awaiting = FeedCursor.Place.awaiting(request.startsNow());
-        heads.entries().forEach(entry -> first.put(entry.board(), awaiting));
+        for (CatalogAnswer.Heads.Entry entry : heads.entries()) {
+          first.put(entry.board(), FeedCursor.Place.awaiting(entry.head(), request.startsNow()));
+        }
         cursor = cursorOf("", first);
       }
       passes++;
@@ -186,7 +187,9 @@ final class FeedRequests {
               deadlines.after(0, FeedRequests.this::startPasses);
             }
           };
-      new FeedPass(resolver, clock, cursor, heads, deadlineNanos, done).begin(selection);
+      boolean isFirstPage = request.cursor() == null;
+      new FeedPass(resolver, clock, cursor, isFirstPage, heads, deadlineNanos, done)
+          .begin(selection);
     }
 
     private void onPage(CatalogAnswer.Page page, CatalogAnswer.Heads heads) {

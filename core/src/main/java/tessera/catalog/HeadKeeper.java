@@ -322,8 +322,9 @@ final class HeadKeeper {
 
     private void serve(Waiter waiter, HeadTable made, boolean isDoubtful) {
       boolean isListing = waiter.request instanceof CatalogRequest.ListBoards;
-      if (waiter.sinceSurvey == surveys.value() && !isListing) {
-        return; // It came after this survey had begun.
+      boolean isRecent = clock.nanos() - begunNanos < GAPS_PER_LISTING * MAX_GAP_NANOS;
+      if (waiter.sinceSurvey == surveys.value() && !(isListing && isRecent)) {
+        return; // It came after this survey had begun, which a pause may have made long ago.
       }
       Scan scan = waiter.scan();
       boolean lacksLabels = isListing && !unlabelledIn(made).isEmpty();

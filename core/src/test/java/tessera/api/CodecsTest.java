@@ -45,7 +45,7 @@ class CodecsTest {
                   "rtm-a",
                   new FeedCursor.Place(FeedCursor.Stage.DELETED, LATER, 41),
                   "rtm-b",
-                  FeedCursor.Place.awaiting(true))));
+                  FeedCursor.Place.awaiting(BoardHead.unknown(false), true))));
   private static final CatalogAnswer.State STATE =
       new CatalogAnswer.State("north", "json", LATER, 9, StateHash.ZERO, new byte[] {'1'}, true);
   private static final Event.Snapshot LABELLED =

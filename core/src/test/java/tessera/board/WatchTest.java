@@ -137,9 +137,15 @@ class WatchTest {
     var seen = replica.watch(OptionalLong.of(0));
 
     replica.settle();
+    assertThat(seen)
+        .as("a peer may yet supply them")
+        .containsExactly("edit 1", "edit 2", "stalled");
+    replica.board.editHistory().onLackingEverywhere(2, 4, false);
+    replica.pass(Duration.ofSeconds(1));
+    replica.settle();
     replica.applyEdits(1, "1");
 
-    assertThat(seen).containsExactly("edit 1", "edit 2", "snapshot 4", "edit 5");
+    assertThat(seen).containsExactly("edit 1", "edit 2", "stalled", "snapshot 4", "live", "edit 5");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package tessera.board.history;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +12,7 @@ import tessera.api.Event;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.SeqRanges;
 import tessera.group.api.Group;
+import tessera.runtime.Clock;
 
 /**
  * One stream of a board's events. Between snapshots {@code seq} has no gaps or repeats, and it
@@ -27,6 +30,9 @@ public final class BoardWatcher {
 
   /** The estimated size of an event, excluding its operations. */
   private static final int EVENT_BYTES = 256;
+
+  /** How long a watcher waits before it asks again for edits that are in doubt. */
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
 
   private sealed interface Phase {}
 
@@ -63,10 +69,11 @@ public final class BoardWatcher {
   private final EditHistory history;
   private final List<Event.View> recentViews;
   private final BoardCounters counters;
+  private final Clock clock;
   private final Consumer<Event> events;
   private final Runnable onFarAhead;
   private Phase phase = Simple.NEW;
-  private boolean isStalledUntilSnapshot;
+  private boolean isStalledUntilProgress;
   private boolean isChecked;
   private boolean isFarAhead;
   private boolean isPaused;
@@ -83,6 +90,7 @@ public final class BoardWatcher {
       EditHistory history,
       List<Event.View> recentViews,
       BoardCounters counters,
+      Clock clock,
       OptionalLong after,
       Consumer<Event> events,
       Runnable onFarAhead) {
@@ -91,6 +99,7 @@ public final class BoardWatcher {
     this.history = history;
     this.recentViews = recentViews;
     this.counters = counters;
+    this.clock = clock;
     this.events = events;
     this.seq = after.orElse(0);
     this.needsSnapshot = after.isEmpty();
@@ -274,8 +283,20 @@ public final class BoardWatcher {
   private void onOwnPage(CatchUp catchUp, HistoryPage page) {
     if (phase == catchUp && page.events().isEmpty()) {
       catchUp.withdrawRead =
-          history.readFromPeers(
-              board.name(), seq, catchUp.throughSeq - seq, edits -> onPage(catchUp, edits));
+          new PeerHistory(board, history)
+              .read(seq, catchUp.throughSeq - seq, found -> onPeersPage(catchUp, found));
+    } else {
+      onPage(catchUp, page.events());
+    }
+  }
+
+  /** A snapshot would take the watcher past edits that a silent member may have. */
+  private void onPeersPage(CatchUp catchUp, PeerHistory.Page page) {
+    if (phase == catchUp && page.verdict() == PeerHistory.Verdict.IN_DOUBT) {
+      Clock.Timer retry = clock.timer(() -> advance(catchUp));
+      retry.setAfter(RETRY_NANOS);
+      catchUp.withdrawRead = retry::cancel;
+      stall("a server that may keep the next edits has not answered");
     } else {
       onPage(catchUp, page.events());
     }
@@ -288,8 +309,16 @@ public final class BoardWatcher {
     }
     if (page.isEmpty()) {
       sendSnapshot();
-      return;
+    } else {
+      sendPage(catchUp, page);
     }
+    if (isRunning()) {
+      sendStatus(board.group());
+    }
+  }
+
+  private void sendPage(CatchUp catchUp, List<Event.Edit> page) {
+    isStalledUntilProgress = false;
     for (Event.Edit edit : page) {
       while (!catchUp.views.isEmpty() && catchUp.views.getFirst().seq() < edit.seq()) {
         send(catchUp.views.removeFirst());
@@ -321,7 +350,7 @@ public final class BoardWatcher {
     }
     enter(Simple.LIVE);
     needsSnapshot = false;
-    isStalledUntilSnapshot = false;
+    isStalledUntilProgress = false;
     Event.Snapshot snapshot = found.snapshot();
     seq = snapshot.seq();
     view = Math.max(view, snapshot.view()); // A rebuilt replica delivers its views again.
@@ -336,7 +365,11 @@ public final class BoardWatcher {
     }
     enter(Simple.WAITING);
     needsSnapshot = true;
-    isStalledUntilSnapshot = true;
+    stall(reason);
+  }
+
+  private void stall(String reason) {
+    isStalledUntilProgress = true;
     if (!toldStalled) {
       toldStalled = true;
       send(new Event.Stalled(board.name(), reason));
@@ -351,7 +384,7 @@ public final class BoardWatcher {
     if (!toldStalled && group.status() == Group.Status.STALLED) {
       toldStalled = true;
       send(new Event.Stalled(board.name(), BoardRefusals.whyStalled(group)));
-    } else if (toldStalled && !isStalledUntilSnapshot && group.status() == Group.Status.MEMBER) {
+    } else if (toldStalled && !isStalledUntilProgress && group.status() == Group.Status.MEMBER) {
       toldStalled = false;
       send(new Event.Live(board.name()));
     }

@@ -63,7 +63,8 @@ public final class BoardWatchers {
   public Service.Watch add(OptionalLong after, Consumer<Event> events) {
     flush();
     var watcher =
-        new BoardWatcher(board, history, recentViews, counters, after, events, this::onFarAhead);
+        new BoardWatcher(
+            board, history, recentViews, counters, clock, after, events, this::onFarAhead);
     watchers.add(watcher);
     copy = null;
     if (starting.isEmpty()) {

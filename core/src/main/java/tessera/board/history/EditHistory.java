@@ -14,7 +14,6 @@ import tessera.api.EraId;
 import tessera.api.Event;
 import tessera.api.HistoryGaps;
 import tessera.api.HistoryItem;
-import tessera.api.Request;
 import tessera.app.StateHash;
 import tessera.archive.ArchiveStream;
 import tessera.archive.Entry;
@@ -582,6 +581,12 @@ public final class EditHistory {
     stream.raiseFloor(ordinal);
   }
 
+  /** Returns whether a board at this {@code seq} has had edits, and none can be dated any more. */
+  public boolean lacksTimeOfLastEdit(long seq) {
+    long last = jumps.ordinalOf(seq);
+    return last > 0 && beginsAfter(last) && schedule.lastMillis() == 0;
+  }
+
   /** Returns whether no edit up to this ordinal is kept or awaited. */
   public boolean beginsAfter(long ordinal) {
     return ordinal < stream.first();
@@ -689,16 +694,6 @@ public final class EditHistory {
       budget().add(this, read);
     }
     return () -> budget().remove(this, read);
-  }
-
-  /**
-   * Reads a page that this replica lacks from the others. The callback may run within this call.
-   *
-   * @return what withdraws the read while it waits for its turn
-   */
-  Runnable readFromPeers(String board, long after, long count, Consumer<List<Event.Edit>> done) {
-    var page = new Request.History(board, after, (int) Math.min(count, HistoryPage.MAX_EDITS));
-    return store.readFromPeers(this, group, page, done);
   }
 
   /** Returns whether the cluster's format has the answers that give the past. */

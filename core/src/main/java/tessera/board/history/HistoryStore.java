@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Event;
 import tessera.api.Request;
 import tessera.archive.Archive;
 import tessera.archive.ArchiveStream;
@@ -32,9 +31,9 @@ import tessera.runtime.Clock;
 
 /** What the histories of all a node's replicas share. */
 public final class HistoryStore {
-  /** Reads a page from a group's other members. It is empty if none of them has given it. */
+  /** Reads a page from a group's other members. */
   public interface PeerPages {
-    void read(Group group, Request.History page, Consumer<List<Event.Edit>> done);
+    void read(Group group, Request.History page, Consumer<PeerHistory.Page> done);
   }
 
   private final Archive archive;
@@ -54,7 +53,8 @@ public final class HistoryStore {
   private final ImportQueue imports;
   private final CopyRoom copyRoom;
   private final BaseMaker baseMaker;
-  private PeerPages peerPages = (group, page, done) -> done.accept(List.of());
+  private PeerPages peerPages =
+      (group, page, done) -> done.accept(PeerHistory.Page.empty(PeerHistory.Verdict.DISCARDED));
 
   public HistoryStore(
       Archive archive, Log log, HistoryBudget budget, CopyRoom copyRoom, Clock clock) {
@@ -176,16 +176,16 @@ public final class HistoryStore {
     this.peerPages = peerPages;
   }
 
-  /** See {@link EditHistory#readFromPeers}. */
+  /** See {@link PeerHistory#read}. */
   Runnable readFromPeers(
-      EditHistory history, Group group, Request.History page, Consumer<List<Event.Edit>> done) {
+      EditHistory history, Group group, Request.History page, Consumer<PeerHistory.Page> done) {
     HistoryBudget.Read read =
         () -> {
           peerPages.read(
               group,
               page,
-              events -> {
-                done.accept(events);
+              found -> {
+                done.accept(found);
                 peerBudget.onPageRead();
               });
           return true;

@@ -25,6 +25,9 @@ public interface WatchedBoard {
    */
   boolean mayShowNow();
 
+  /** Returns false if the history is only a short cut, for which a snapshot may always stand in. */
+  boolean needsWholeHistory();
+
   /** Takes note that a watcher is a whole range of numbers ahead of the board. */
   void onWatcherAhead();
 

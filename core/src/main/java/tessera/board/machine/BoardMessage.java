@@ -161,10 +161,9 @@ public sealed interface BoardMessage {
    * Creates the board. Only the first such message to be delivered has any effect.
    *
    * @param firstSeq the {@code seq} of its first state
-   * @param cluster the cluster's id, which tells this board from another of its name. It is 0
-   *     before format 13
+   * @param eraRandom tells this board from another cluster's of its name. It is 0 before format 13
    */
-  record Create(String name, String app, byte[] initJson, long firstSeq, long cluster)
+  record Create(String name, String app, byte[] initJson, long firstSeq, long eraRandom)
       implements BoardMessage {
     public Create(String name, String app, byte[] initJson) {
       this(name, app, initJson, 0, 0);
@@ -174,7 +173,7 @@ public sealed interface BoardMessage {
     public void write(Encoder out, int format) {
       Kind.CREATE.begin(out, format).string(name).string(app).bytes(initJson).number(firstSeq);
       if (format >= Formats.ERA_IDS) {
-        out.fixed64(cluster);
+        out.fixed64(eraRandom);
       }
     }
   }

@@ -208,6 +208,11 @@ public final class BoardRefusals {
     return catchingUp("is still copying the board's history", LATER_MILLIS);
   }
 
+  /** The answer of a replica whose history may begin later than the board's. */
+  public static Answer lacksOldestEdits() {
+    return catchingUp("lacks old edits that another server may keep", LATER_MILLIS);
+  }
+
   public static Answer unknownAge() {
     return catchingUp("hears too few clocks to tell whether the edit has expired", LATER_MILLIS);
   }

@@ -46,6 +46,10 @@ public record Timestamps(
     this(floorMillis, seenTick, agedTick, PRESENT_FORMAT, namedDays);
   }
 
+  public Timestamps at(long millis) {
+    return new Timestamps(floorMillis, seenTick, agedTick, format, namedDays, millis);
+  }
+
   ReplayRules rules() {
     return ReplayRules.of(format);
   }

@@ -18,12 +18,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.BoardSelection;
+import tessera.api.CatalogAnswer;
 import tessera.api.Command;
+import tessera.api.FeedEvent;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.base.ClusterId;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedConsumer;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 
@@ -34,8 +39,9 @@ class NamesAfterARestoreTest {
 
   NamesAfterARestoreTest() {
     old.createBoard("south", A, B, C);
+    int lineage = ClusterId.lineageOf(old.server(A).directory().cluster());
+    ask(new Request.FoundCluster(BEGIN_RESTORE, lineage));
     fresh.foundCluster();
-    ask(new Request.FoundCluster(BEGIN_RESTORE, 0));
   }
 
   @Test
@@ -95,6 +101,26 @@ class NamesAfterARestoreTest {
     assertThat(again.seq()).isGreaterThan(lost.seq());
     assertThat(again.seq()).isLessThan(Restore.seqAt(fresh.server(A).wallMillis()));
     assertThat(ask(new Request.History("north", lost.seq(), 1))).isEqualTo(Answer.Invalid.inGap(0));
+  }
+
+  @Test
+  void aConsumerIsToldOfUndoneEditsWithoutAHistoryAndOfABoardThatIsMadeAgain() {
+    SimulatedBoard south = old.boards().get(0);
+    old.runUntil(old.planner("ines").submit(south)::isConfirmed);
+    BackupArchive archive = backUp(old);
+    old.runUntil(old.planner("ines").submit(south)::isConfirmed);
+    old.createBoard("north", A, B, C);
+    var consumer = new SimulatedConsumer(BoardSelection.ALL);
+    consumer.drain(old, A);
+    restore(archive.withoutHistory());
+    ask(new Request.FoundCluster(END_RESTORE, 0));
+    fresh.createBoard("north", A, B, C);
+
+    assertThat(((CatalogAnswer.Page) ask(consumer.nextRequest(0))).events())
+        .<Object>map(
+            it -> it instanceof FeedEvent.State state ? it.board() + " " + state.reason() : it)
+        .containsExactlyInAnyOrder(
+            "south JUMP", new FeedEvent.Fate("north", FeedEvent.Fate.Type.PURGED), "north CREATED");
   }
 
   @Test

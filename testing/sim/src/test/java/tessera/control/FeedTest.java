@@ -67,6 +67,45 @@ class FeedTest extends FleetScenario {
   }
 
   @Test
+  void aBoardThatTheFirstPageHasNoRoomForStartsWhereItWasThen() {
+    begin(1, 7, 1);
+    List<SimulatedBoard> boards = makeBoards(30);
+    String[] large =
+        IntStream.range(0, 100)
+            .mapToObj(
+                i ->
+                    i % 2 == 0
+                        ? Ops.book("c" + i, "B1", i, i + 1)
+                        : Ops.annotate("c" + (i - 1), 4_000))
+            .toArray(String[]::new);
+    boards.forEach(it -> fleet.runUntil(fleet.planner("ines").submit(it, large)::isConfirmed));
+    fleet.runFor(Duration.ofSeconds(1));
+    var first = (CatalogAnswer.Page) ask(consumer.startingNow().nextRequest(0), G);
+    assertThat(first.events()).hasSizeLessThan(boards.size());
+    consumer.store(first);
+
+    boards.forEach(board -> confirm(board, A));
+
+    assertThat(drain())
+        .containsAll(boards.stream().map(it -> it.name() + " 2").toList())
+        .allMatch(it -> it.endsWith(" START 1") || it.matches("b[0-9]+ 2"));
+  }
+
+  @Test
+  void aBoardThatIsSilentWhenAFeedStartsNowMissesNoLaterEdit() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", D, E, F);
+    fleet.pause(D, E, F);
+    fleet.runFor(Duration.ofSeconds(2));
+    consumer.store((CatalogAnswer.Page) ask(consumer.startingNow().nextRequest(0), G));
+
+    fleet.resume(D, E, F);
+    confirm(north, D);
+
+    assertThat(drain()).containsExactly("north CREATED 0", "north 1");
+  }
+
+  @Test
   void aRequestWaitsForTheNextEdit() {
     begin(1, 7, 1);
     var north = fleet.createBoard("north", D, E, F);

@@ -54,6 +54,26 @@ class ListingAndSearchTest extends FleetScenario {
   }
 
   @Test
+  void aListingDoesNotShareASurveyThatAPauseHasMadeOld() {
+    begin(1, 7, 1);
+    var north = fleet.createBoard("north", D, E, F);
+    var all = new CatalogRequest.ListBoards(BoardSelection.ALL, List.of(), false, "", 9);
+    fleet.network().hold(G, A);
+    fleet.planner("early").withTimeout(Duration.ofSeconds(20)).send(all, A);
+    fleet.runFor(Duration.ofMillis(50));
+    fleet.pause(A);
+    confirm(north, D);
+    fleet.runFor(Duration.ofSeconds(6));
+    Submission late = beginAsking(all, A);
+    fleet.runFor(Duration.ofMillis(50));
+
+    fleet.heal();
+
+    fleet.runUntil(late::isAnswered);
+    assertThat(((CatalogAnswer.Heads) late.lastAnswer()).entries().get(0).head().seq()).isOne();
+  }
+
+  @Test
   void aListingHasTheBoardsOfAServerThatHasJustDiedAndNamesThoseWithoutAMajority() {
     begin(1, 7, 1);
     fleet.createBoard("north", D, E, F);

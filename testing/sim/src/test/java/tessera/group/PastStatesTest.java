@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -26,6 +28,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.StallDetector;
 import tessera.base.ServerId;
+import tessera.sim.fleet.Submission;
 
 /** Tests reads of the past. The fleet's checker compares each state with the reference. */
 final class PastStatesTest extends GroupScenario {
@@ -78,6 +81,36 @@ final class PastStatesTest extends GroupScenario {
     assertThat(asOf(1).seq()).isZero();
     assertThat(ask(A, new PastRequest.AsOf(board.name(), fleet.server(D).wallMillis() + 10_000)))
         .hasFieldOrPropertyWithValue("reason", Answer.Invalid.Reason.NOT_POSSIBLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"D", "F"})
+  void anEditThatIsOrderedLateDoesNotChangeAStateThatWasShown(String name) {
+    begin(THREE);
+    edit(1, 100);
+    ServerId sender = name.equals("D") ? D : F;
+    network.partition(List.of(sender));
+    attemptVia(sender);
+    fleet.runFor(AGES);
+    var then = new PastRequest.AsOf(board.name(), fleet.server(E).wallMillis() - 3_000);
+    assertThat(ask(E, then)).hasFieldOrPropertyWithValue("seq", 1L);
+
+    network.heal();
+    fleet.runUntil(() -> board.seq() == 2);
+
+    assertThat(ask(E, then)).hasFieldOrPropertyWithValue("seq", 1L);
+  }
+
+  @Test
+  void aTimeThatIsSlightlyAheadIsAnsweredOnceItHasPassed() {
+    begin(THREE);
+    var soon = new PastRequest.AsOf(board.name(), fleet.server(D).wallMillis() + 1_500);
+    Submission early = fleet.planner("omar").withTimeout(ofSeconds(5)).send(soon, D);
+    fleet.runFor(ofSeconds(1));
+
+    edit(1, 100);
+
+    assertThat(answerTo(early)).hasFieldOrPropertyWithValue("seq", 1L);
   }
 
   @Test
