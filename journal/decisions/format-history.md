@@ -152,6 +152,7 @@ Format 13 adds these:
 | --- | --- |
 | The directory | A rival's mark that it has edits of its own, a restore's mark that it is a trial, and the strangers that a recovery records with its id. A repeated restore adds to the old cluster's addresses. |
 | A lane | The cluster's id at its latest change, the time of its last edit, and when it left each ancestor. Servers tell each other the first two when they meet. |
+| The built-in apps | A patch's `add` obeys `ifAbsent`. A guarded `equip` may remove and add a name that the plan has. |
 | A board's era | Its id joins its two oldest eras instead of leaving one out. |
 | A history | The edits that it has cut, in its state. The answer that a replica has an unconfirmed record of missing edits. A resize keeps the absentees. A heartbeat says that the archive is full, in a bit that earlier builds ignore. |
 | Revisions | A change of a board's settings or an order that names one, the questions for them, and their record in a board's snapshot and in the directory. |

@@ -92,6 +92,15 @@ describe("a berth plan", () => {
     expect(copy.check(withQuayGuard(QUAY, [booking]))).toBeUndefined();
   });
 
+  test("is renumbered by one operation", () => {
+    const copy = berthPlan.load({ ...QUAY, berths: ["1", "2"] });
+    const names = ["1", "2"];
+
+    copy.apply([{ op: "equip", ifBerths: names, removeBerths: names, addBerths: ["2", "3"] }], 1);
+
+    expect(copy.state()).toMatchObject({ berths: ["2", "3"], reusedBerths: ["2"] });
+  });
+
   laws(berthPlan, QUAY, planOps, planJson, ({ berths, cranes, timeZone, calls }) => [
     berths,
     cranes,

@@ -93,9 +93,21 @@ export class Draft {
     for (const name of reused.cranes) this.#reused.crane.add(name);
     if (op.timeZone !== undefined) this.timeZone = op.timeZone || undefined;
     return (
-      this.#change("berth", op.addBerths ?? [], op.removeBerths ?? []) ??
-      this.#change("crane", op.addCranes ?? [], op.removeCranes ?? [])
+      this.#reequip("berth", op.addBerths ?? [], op.removeBerths ?? [], reused.berths) ??
+      this.#reequip("crane", op.addCranes ?? [], op.removeCranes ?? [], reused.cranes)
     );
+  }
+
+  /** Adds and then removes, unless a name that is there passes to another piece. */
+  #reequip(
+    kind: conflicts.Kind,
+    add: readonly string[],
+    remove: readonly string[],
+    reused: readonly string[],
+  ) {
+    return reused.some((name) => this.equipment[kind].includes(name))
+      ? (this.#change(kind, [], remove) ?? this.#change(kind, add, []))
+      : this.#change(kind, add, remove);
   }
 
   #change(kind: conflicts.Kind, add: readonly string[], remove: readonly string[]) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.app.Format14Rules;
 import tessera.app.Format7Reasons;
 import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
@@ -25,7 +26,8 @@ final class BerthPlan
         VersionedState,
         Format7Reasons,
         ShrinkingHolds,
-        ReusedNames {
+        ReusedNames,
+        Format14Rules {
   /** The heap that an empty plan takes. */
   private static final int EMPTY_BYTES = 1 << 10;
 
@@ -39,6 +41,8 @@ final class BerthPlan
   private int jsonBytes = PlanJson.EMPTY_BYTES;
   private boolean isOverflowAllowed;
   private boolean recordsReusedNames;
+
+  private boolean renumbersAtOnce = true;
 
   /** Spares the fast path a look at the equipment. */
   private boolean hasReusedNames;
@@ -178,6 +182,16 @@ final class BerthPlan
   @Override
   public void recordReusedNames() {
     recordsReusedNames = true;
+  }
+
+  @Override
+  public void followFormat14(boolean isActive) {
+    renumbersAtOnce = isActive;
+  }
+
+  /** Returns whether one guarded operation may remove and add a name that the plan has. */
+  boolean renumbersAtOnce() {
+    return renumbersAtOnce;
   }
 
   boolean recordsReusedNames() {

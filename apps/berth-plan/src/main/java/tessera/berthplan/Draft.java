@@ -157,11 +157,13 @@ final class Draft {
     if (equip.guard().cranes() != null) {
       cranes.noteReuse(equip.addCranes(), equip.removeCranes());
     }
+    boolean mayRenumberBerths = plan.renumbersAtOnce() && equip.guard().berths() != null;
+    boolean mayRenumberCranes = plan.renumbersAtOnce() && equip.guard().cranes() != null;
     return equip
         .guard()
         .check(plan)
-        .or(() -> berths.change(equip.addBerths(), equip.removeBerths()))
-        .or(() -> cranes.change(equip.addCranes(), equip.removeCranes()));
+        .or(() -> berths.change(equip.addBerths(), equip.removeBerths(), mayRenumberBerths))
+        .or(() -> cranes.change(equip.addCranes(), equip.removeCranes(), mayRenumberCranes));
   }
 
   private Change changeOf(Utf8Text id) {

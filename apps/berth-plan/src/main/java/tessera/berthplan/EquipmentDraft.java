@@ -58,7 +58,16 @@ final class EquipmentDraft {
     return grownBytes;
   }
 
-  Optional<Rejection> change(List<Utf8Text> toAdd, List<Utf8Text> toRemove) {
+  /** Adds and then removes, unless that would add a name which is there and is to be removed. */
+  Optional<Rejection> change(List<Utf8Text> toAdd, List<Utf8Text> toRemove, boolean mayRenumber) {
+    boolean renumbers =
+        mayRenumber && toAdd.stream().filter(this::has).anyMatch(new HashSet<>(toRemove)::contains);
+    return renumbers
+        ? change(List.of(), toRemove).or(() -> change(toAdd, List.of()))
+        : change(toAdd, toRemove);
+  }
+
+  private Optional<Rejection> change(List<Utf8Text> toAdd, List<Utf8Text> toRemove) {
     if (isUnchanged()) {
       removed = new LinkedHashSet<>();
       added = new LinkedHashSet<>();

@@ -42,7 +42,7 @@ sealed interface Op {
   record Cancel(Utf8Text id, OptionalLong ifVersion) implements OnCall {}
 
   /**
-   * Adds and removes equipment. The four lists take effect in this order.
+   * Adds and removes equipment. The four lists take effect in this order, except in a renumbering.
    *
    * @param timeZone the port's new time zone, empty for none, or null to leave it as it is
    */

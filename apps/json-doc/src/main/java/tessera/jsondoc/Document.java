@@ -2,6 +2,7 @@ package tessera.jsondoc;
 
 import java.util.List;
 import java.util.Optional;
+import tessera.app.Format14Rules;
 import tessera.app.Format7Hash;
 import tessera.app.Hold;
 import tessera.app.HoldAttempt;
@@ -15,7 +16,7 @@ import tessera.app.StateHash;
  * the values that it locks and on the space that is left. A hold therefore keeps the patch's locks
  * and reserves its peak growth.
  */
-final class Document implements SizedState, SelfCheckingState, Format7Hash {
+final class Document implements SizedState, SelfCheckingState, Format7Hash, Format14Rules {
   /** The largest document, in the units of {@link Value#size}. */
   static final int MAX_SIZE = 16 << 20;
 
@@ -31,6 +32,7 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
   private Value root;
   private long heldGrowth;
   private long heldShrinkage;
+  private boolean checksAbsence;
 
   Document(Value root) {
     this.root = root;
@@ -38,7 +40,7 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
 
   @Override
   public Optional<Rejection> apply(byte[] opsJson, long seq) {
-    var draft = new Draft(root, Parser.recent().take(opsJson));
+    var draft = new Draft(root, Parser.recent().take(opsJson), checksAbsence);
     Optional<Rejection> rejection = collision(draft).or(draft::rejection);
     if (rejection.isEmpty()) {
       root = draft.result();
@@ -48,9 +50,14 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
 
   @Override
   public HoldAttempt hold(byte[] opsJson) {
-    var draft = new Draft(root, Parser.recent().take(opsJson));
+    var draft = new Draft(root, Parser.recent().take(opsJson), checksAbsence);
     Optional<Rejection> rejection = collision(draft).or(draft::rejection);
     return rejection.isPresent() ? rejection.get() : new HeldPatch(opsJson.clone(), draft);
+  }
+
+  @Override
+  public void followFormat14(boolean isActive) {
+    checksAbsence = isActive;
   }
 
   Value root() {
@@ -158,7 +165,8 @@ final class Document implements SizedState, SelfCheckingState, Format7Hash {
     @Override
     public void apply(long seq) {
       release();
-      var draft = new Draft(root, Parser.recent().take(opsJson));
+      // The hold may have been granted before its board checked for absence.
+      var draft = new Draft(root, Parser.recent().take(opsJson), false);
       if (draft.rejection().isPresent()) {
         throw new IllegalStateException("a held patch does not apply: " + draft.rejection().get());
       }

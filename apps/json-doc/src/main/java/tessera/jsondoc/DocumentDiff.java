@@ -13,6 +13,21 @@ import tessera.app.Steps;
  * is whatever tells its place, since another patch may have put a similar value there.
  */
 final class DocumentDiff {
+  private enum Kind {
+    ADD("\"add\""),
+    /** No {@code test} can say that a member is absent. Other readers of patches ignore this. */
+    ADD_NEW("\"add\",\"ifAbsent\":true"),
+    REMOVE("\"remove\""),
+    REPLACE("\"replace\""),
+    TEST("\"test\"");
+
+    final String json;
+
+    Kind(String json) {
+      this.json = json;
+    }
+  }
+
   /** What an operation takes beside its path and its value. */
   private static final int FRAME_BYTES = "{'op':'replace','path':,'value':},".length();
 
@@ -68,7 +83,7 @@ final class DocumentDiff {
       }
     } else {
       test(path, old);
-      put("replace", path, path, wanted);
+      put(Kind.REPLACE, path, path, wanted);
     }
   }
 
@@ -90,7 +105,7 @@ final class DocumentDiff {
           Value old = was.get(name);
           if (old == null) {
             String place = Pointer.below(path, name);
-            put("add", place, place, wanted);
+            put(Kind.ADD_NEW, place, place, wanted);
           } else if (!areEqual(old, wanted)) {
             change(Pointer.below(path, name), old, wanted, isPlaced);
           }
@@ -115,7 +130,7 @@ final class DocumentDiff {
         if (following != null && !isPlaced) {
           identify(place, following);
         }
-        put("add", following == null ? path + "/-" : place, place, wanted);
+        put(Kind.ADD, following == null ? path + "/-" : place, place, wanted);
       }
     }
   }
@@ -141,17 +156,17 @@ final class DocumentDiff {
 
   private void remove(String path, Value old) {
     test(path, old);
-    addChange(op("remove", path, null));
+    addChange(op(Kind.REMOVE, path, null));
   }
 
   /** A value that is too large for one step is put there empty, and is then filled. */
-  private void put(String kind, String target, String place, Value value) {
+  private void put(Kind kind, String target, String place, Value value) {
     if (value instanceof Container large && !fits(kind, target, value)) {
       addChange(op(kind, place, Container.of(large.isArray(), EntryTree.EMPTY)));
       large.forEachChild(
           (token, child) -> {
             String below = Pointer.below(place, token);
-            put("add", below, below, child);
+            put(Kind.ADD, below, below, child);
           });
     } else {
       addChange(op(kind, target, value));
@@ -160,14 +175,14 @@ final class DocumentDiff {
 
   /** A value that is too large for one step is tested in parts. */
   private void test(String path, Value old) {
-    if (old instanceof Container large && !fits("test", path, old)) {
+    if (old instanceof Container large && !fits(Kind.TEST, path, old)) {
       large.forEachChild((token, child) -> test(Pointer.below(path, token), child));
     } else {
-      addTest(op("test", path, old));
+      addTest(op(Kind.TEST, path, old));
     }
   }
 
-  private boolean fits(String kind, String path, Value value) {
+  private boolean fits(Kind kind, String path, Value value) {
     return builder.fits(leastBytesOf(path, value)) && builder.fits(op(kind, path, value).length);
   }
 
@@ -179,7 +194,7 @@ final class DocumentDiff {
   /** Tests a value that only tells a place, if there is room for that. */
   private boolean tryTest(String path, Value value) {
     if (builder.fits(PLACE_TEST_SHARE * leastBytesOf(path, value))) {
-      byte[] op = op("test", path, value);
+      byte[] op = op(Kind.TEST, path, value);
       if (builder.fits((long) PLACE_TEST_SHARE * op.length)) {
         addTest(op);
         return true;
@@ -205,9 +220,9 @@ final class DocumentDiff {
     tests.reset();
   }
 
-  private static byte[] op(String kind, String path, @Nullable Value value) {
+  private static byte[] op(Kind kind, String path, @Nullable Value value) {
     var out = new ByteArrayOutputStream(FRAME_BYTES + path.length());
-    out.writeBytes(("{\"op\":\"" + kind + "\",\"path\":").getBytes(UTF_8));
+    out.writeBytes(("{\"op\":" + kind.json + ",\"path\":").getBytes(UTF_8));
     out.writeBytes(Scalar.quote(path));
     if (value != null) {
       out.writeBytes(",\"value\":".getBytes(UTF_8));

@@ -12,6 +12,7 @@ import tessera.app.Rejection;
  * depends on.
  */
 final class Draft {
+  private final boolean checksAbsence;
   private final long sizeBefore;
   private final List<Lock> locks = new ArrayList<>();
   private Value root;
@@ -19,7 +20,8 @@ final class Draft {
   private @Nullable Rejection rejection;
   private int index;
 
-  Draft(Value document, List<Op> ops) {
+  Draft(Value document, List<Op> ops, boolean checksAbsence) {
+    this.checksAbsence = checksAbsence;
     sizeBefore = document.size();
     root = document;
     // Operations after a failure still record their locks, since "held" takes precedence over
@@ -52,6 +54,9 @@ final class Draft {
 
   private void run(Op op) {
     if (op instanceof Op.Add add) {
+      if (checksAbsence && add.ifAbsent() && add.path().find(root) != null) {
+        reject("test_failed", add.path() + " is there already");
+      }
       add(add.path(), add.value());
     } else if (op instanceof Op.Remove remove) {
       remove(remove.path());

@@ -16,7 +16,7 @@ sealed interface Op {
     Value value();
   }
 
-  record Add(Pointer path, Value value) implements WithValue {}
+  record Add(Pointer path, Value value, boolean ifAbsent) implements WithValue {}
 
   record Remove(Pointer path) implements Op {}
 

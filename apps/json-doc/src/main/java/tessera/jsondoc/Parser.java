@@ -96,6 +96,7 @@ final class Parser {
     String path = null;
     String from = null;
     Value value = null;
+    boolean ifAbsent = false;
     Set<String> seen = new HashSet<>(4);
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       require(seen.add(name), "it has a name twice");
@@ -105,12 +106,15 @@ final class Parser {
         case "path" -> path = stringOrNull();
         case "from" -> from = stringOrNull();
         case "value" -> value = value(Document.MAX_DEPTH);
-        default -> in.skipChildren();
+        default -> {
+          ifAbsent |= name.equals("ifAbsent") && in.currentToken() == JsonToken.VALUE_TRUE;
+          in.skipChildren();
+        }
       }
     }
     Pointer to = Pointer.parse(needed(path, "path"));
     return switch (needed(kind, "op")) {
-      case "add" -> new Op.Add(to, needed(value, "value"));
+      case "add" -> new Op.Add(to, needed(value, "value"), ifAbsent);
       case "replace" -> new Op.Replace(to, needed(value, "value"));
       case "test" -> new Op.Test(to, needed(value, "value"));
       case "copy" -> new Op.Copy(Pointer.parse(needed(from, "from")), to);

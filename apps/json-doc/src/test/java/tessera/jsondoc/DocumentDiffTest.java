@@ -50,6 +50,20 @@ final class DocumentDiffTest {
   }
 
   @Test
+  void aNewMemberReplacesNoColleaguesOfThatName() {
+    byte[] step = app.diff(bytes("{'a':1}"), bytes("{'a':1,'k':'Dredge'}"), 1_000).get(0);
+    var other = (Document) app.create(bytes("{'a':2}"));
+    var rival = (Document) app.create(bytes("{'a':1,'k':'Paint'}"));
+    other.followFormat14(true);
+    rival.followFormat14(true);
+
+    assertThat(other.apply(step, 1)).isEmpty();
+    assertThat(rival.apply(step, 1)).isPresent();
+    rival.followFormat14(false);
+    assertThat(rival.apply(step, 1)).isEmpty();
+  }
+
+  @Test
   void aChangeDoesNotLandOnAnElementThatHasMovedUp() {
     String from = "[{'id':1,'done':false},{'id':2,'done':false}]";
     byte[] step = app.diff(bytes(from), bytes(from.replaceFirst("false", "true")), 10_000).get(0);

@@ -67,6 +67,9 @@ public final class Formats {
   /** A berth plan records the names that pass to another berth or crane. */
   public static final int REUSED_NAMES = 13;
 
+  /** A patch's {@code add} can have {@code ifAbsent}, and one {@code equip} can renumber a quay. */
+  public static final int GUARDED_ADDITIONS = 14;
+
   /** The replay log of a user's app has every call, and not only the applied edits. */
   public static final int EXACT_REPLAY = 13;
 

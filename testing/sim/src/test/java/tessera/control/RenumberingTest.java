@@ -83,6 +83,21 @@ final class RenumberingTest extends NorthScenario {
   }
 
   @ParameterizedTest
+  @CsvSource({"13, false", "14, true"})
+  void oneOperationRenumbersAQuayFromFormat14On(int format, boolean isTaken) {
+    State plan = app.create(json("{'berths':['B1','B2']}"));
+    var content = new BoardContent("north", app, plan, 0, BoardContent.Observer.NONE);
+    var machine = new BoardStateMachine(content, new DedupTable(), unused -> {});
+    machine.adopt(format);
+    String swap =
+        "{'op':'equip','ifBerths':['B1','B2'],'removeBerths':['B1','B2'],'addBerths':['B2','B1']}";
+
+    assertThat(machine.deliver(message(1, swap), 1) instanceof Answer.Rejected).isEqualTo(!isTaken);
+    assertThat(machine.deliver(message(2, AURORA), 2) instanceof Answer.Rejected)
+        .isEqualTo(isTaken);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void aBackupIsRolledForwardWhereverTheUpgradeWasFinalized(int firstRecordedSeq) {
     State plan = app.create(json("{'berths':['B1']}"));
