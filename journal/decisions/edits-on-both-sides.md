@@ -24,7 +24,7 @@ Only the servers that took the request have that record, and they may be silent 
 An ancestor's edits count if it confirmed them after the recovery. It says how long ago its last one was, and the descendant knows how long ago it left. Both are durations, so the two clocks need not agree.
 The first version kept them in memory, and a restart of either side then hid the edits. They are now logged as times of the server's own wall clock. The ancestor does so at most once a second, and only while it misses a server, because otherwise a lightly loaded lane would pay a second sync for each edit.
 
-An ancestor without a working directory may merely have missed the recovery while its own boards went on. It counts only if some era names it as lost, and otherwise joins by itself as before.
+An ancestor without a working directory may merely have missed the recovery while its own boards went on. It counts only if some era names it as lost, or if its request to join was refused because of a board. Otherwise it joins by itself as before.
 
 ## The kind of a restore
 

@@ -70,9 +70,7 @@ final class OriginBackup {
     if (answer instanceof Answer.Invalid it && it.reason() == Answer.Invalid.Reason.MALFORMED) {
       return List.of();
     }
-    return expect(Report.Roll.class, answer, "the directory").members().stream()
-        .map(Report.Site::address)
-        .toList();
+    return expect(Report.Roll.class, answer, "the directory").addresses();
   }
 
   private String sourceOf(BackupManifest.Entry board) {

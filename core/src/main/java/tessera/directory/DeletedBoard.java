@@ -30,6 +30,10 @@ public record DeletedBoard(
     return new DeletedBoard(name, group, null, null, sealedEra);
   }
 
+  DeletedBoard owing(@Nullable List<OwedCommit> commits) {
+    return new DeletedBoard(name, group, writtenOff, commits, sealedEra);
+  }
+
   /** Whether this deletion has closed the era that the entry lists. */
   boolean ends(BoardEntry board) {
     return sealedEra != null && sealedEra == board.roster().era();

@@ -28,6 +28,12 @@ final class DeletedBoards {
     serialized.put(board.name(), board);
   }
 
+  /** Returns the record of a purged board that owes nothing, as far as is known. */
+  @Nullable DeletedBoard withoutDebts(GroupId group) {
+    DeletedBoard board = byGroup.get(group);
+    return board != null && board.writtenOff() == null && board.owed() == null ? board : null;
+  }
+
   /** Returns the last entry of a board that was written off. */
   @Nullable BoardEntry writtenOff(GroupId group) {
     DeletedBoard board = byGroup.get(group);

@@ -24,6 +24,9 @@ public final class LostEntries {
   private final Set<BoardEntry> boards = new LinkedHashSet<>();
   private final Set<DeletedBoard> graves = new LinkedHashSet<>();
 
+  /** The purged deciders with what they owe. Each may fill a whole offer. */
+  private final Set<DeletedBoard> debtors = new LinkedHashSet<>();
+
   /** Only its replicas can tell whether such a board was founded. */
   private final Map<GroupId, BoardSettings> ofFoundings = new HashMap<>();
 
@@ -37,6 +40,7 @@ public final class LostEntries {
         .filter(board -> board.founding() != null)
         .forEach(board -> ofFoundings.put(board.group(), board.settings()));
     graves.addAll(former.knownDeletedBoards());
+    former.deletedBoards().all().stream().filter(it -> it.owed() != null).forEach(debtors::add);
   }
 
   /** Returns the settings of a board that the mirror showed as being founded. */
@@ -52,6 +56,12 @@ public final class LostEntries {
    * Returns a batch of the entries that are missing or outdated in the given copy of the directory.
    */
   public DirectoryChange.Adopt nextOffer(Directory copy) {
+    if (copy.format() >= Formats.OFFERED_COMMITS) {
+      List<DeletedBoard> owing = first(debtors, it -> copy.owedBy(it.name()).isEmpty());
+      if (!owing.isEmpty()) {
+        return new DirectoryChange.Adopt(List.of(), List.of(), List.of(owing.get(0)));
+      }
+    }
     return new DirectoryChange.Adopt(
         first(servers, server -> copy.position(server.id()) == null),
         first(boards, board -> RecoveryRules.merge(copy, board) != null),
@@ -73,6 +83,7 @@ public final class LostEntries {
     offer.servers().forEach(servers::remove);
     offer.boards().forEach(boards::remove);
     offer.graves().forEach(graves::remove);
+    offer.graves().forEach(debtors::remove);
   }
 
   /**

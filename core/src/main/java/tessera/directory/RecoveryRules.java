@@ -1,6 +1,7 @@
 package tessera.directory;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +140,7 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     }
     for (DeletedBoard deleted : adopt.graves()) {
       isNews |= recordDeletion(deleted);
+      isNews |= recordDebts(deleted);
     }
     for (BoardEntry offered : adopt.boards()) {
       BoardEntry merged = merge(directory, offered);
@@ -212,6 +214,19 @@ record RecoveryRules(Directory directory, ServerRules servers) {
     }
     String name = known != null ? known.name() : freeName(deleted.name(), group);
     directory.deletedBoards().add(DeletedBoard.offered(name, group, deleted.sealedEra()));
+    return true;
+  }
+
+  /** An excerpt, which knows of no commits, may have offered the deletion first. */
+  private boolean recordDebts(DeletedBoard offered) {
+    DeletedBoard known = directory.deletedBoards().withoutDebts(offered.group());
+    if (offered.owed() == null
+        || known == null
+        || !directory.isOfEarlierEra(known.group())
+        || !Objects.equals(known.sealedEra(), offered.sealedEra())) {
+      return false;
+    }
+    directory.deletedBoards().add(known.owing(offered.owed()));
     return true;
   }
 

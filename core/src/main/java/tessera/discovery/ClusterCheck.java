@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.api.Succession;
 import tessera.base.Address;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
@@ -134,7 +135,9 @@ public final class ClusterCheck {
               new Report.Site(
                   position.id(), position.server().address(), position.server().zone()));
     }
-    return new Report.Roll(members, removed);
+    Succession succession = copy.succession();
+    boolean hasReplaced = succession != null && !succession.yields();
+    return new Report.Roll(members, removed, hasReplaced ? copy.formerServers() : null);
   }
 
   public void start() {

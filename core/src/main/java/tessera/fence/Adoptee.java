@@ -71,6 +71,11 @@ public final class Adoptee {
     calls.serve(Command.TakeCluster.class, this::passOn);
   }
 
+  /** Whether a descendant has found that joining it would change a board. */
+  boolean isTurnedAway() {
+    return !lastObjection.isEmpty();
+  }
+
   /** Asks a working descendant for a late join, which it grants if that changes no board. */
   void askToJoin(Standing descendant) {
     if (clock.nanos() < nextRequestNanos) {
@@ -165,6 +170,7 @@ public final class Adoptee {
 
   private void join(
       Standing adopter, Set<GroupId> setAside, List<Report.Site> members, Runnable done) {
+    lastObjection = "";
     fence.raise(adopter);
     adoption.adopt(adopter.cluster(), setAside, members, done);
   }

@@ -304,7 +304,9 @@ public final class Meetings implements ClusterCheck.Fencing {
         cluster,
         works ->
             ownEdits.describe(
-                fence.isUp(), activity -> then.accept(introduction(works, activity))));
+                fence.isUp(),
+                adoptee.isTurnedAway(),
+                activity -> then.accept(introduction(works, activity))));
   }
 
   /** Only kin and clusters of one succession are told if the directory works, which is a load. */

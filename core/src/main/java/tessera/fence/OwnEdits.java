@@ -121,7 +121,7 @@ public final class OwnEdits {
    * Gathers what all of this server's lanes know. A recovered directory that serves with other
    * members counts as changed, since those may be silent by now.
    */
-  void describe(boolean isFenced, Consumer<Activity> then) {
+  void describe(boolean isFenced, boolean isTurnedAway, Consumer<Activity> then) {
     Directory copy = mirror.directory();
     if (!isFenced
         && adoption.cluster().generation() > 0
@@ -138,12 +138,15 @@ public final class OwnEdits {
                     all.stream()
                         .flatMap(it -> Stream.ofNullable(it.confirmedMillisAgo()))
                         .min(Comparator.naturalOrder())
-                        .orElse(null))));
+                        .orElse(null),
+                    isTurnedAway)));
   }
 
   private Activity ofThisLane() {
     return new Activity(
-        Stream.of(record.changedIn()).filter(this::isOwn).toList(), record.millisSinceConfirming());
+        Stream.of(record.changedIn()).filter(this::isOwn).toList(),
+        record.millisSinceConfirming(),
+        false);
   }
 
   /** Whether the other server's side has taken changes under an id that this one never had. */
@@ -154,9 +157,9 @@ public final class OwnEdits {
 
   /**
    * Whether a server of the same kin has gone on since this side was recovered without it. If its
-   * directory does not work, it may just have missed the recovery, and counts only if it was
-   * declared lost. A server that has joined since cannot tell when that was, and so doubts any
-   * directory that works.
+   * directory does not work, it may just have missed the recovery, and counts only if its boards
+   * conflict with this side's. A server that has joined since cannot tell when that was, and so
+   * doubts any directory that works.
    */
   boolean areOnLostServer(Report.Introduction other) {
     Standing theirs = other.standing();
@@ -169,7 +172,7 @@ public final class OwnEdits {
     Long millis = record.millisSinceLeaving(shared);
     return millis == null
         ? theirs.works() && hasConfirmedWithin(Long.MAX_VALUE, other)
-        : hasConfirmedWithin(millis, other) && (theirs.works() || wasDeclaredLost(theirs.server()));
+        : hasConfirmedWithin(millis, other) && (theirs.works() || isInConflict(other));
   }
 
   /** Whether a server of the backup's cluster has confirmed an edit since the restore began. */
@@ -183,10 +186,13 @@ public final class OwnEdits {
     return ago != null && ago < millis && hasFormat();
   }
 
-  private boolean wasDeclaredLost(ServerId server) {
-    return mirror.directory().boards().stream()
-        .flatMap(board -> board.roster().lost().stream())
-        .anyMatch(server::sameHost);
+  /** A board of that server has gone on without it, or has lost its name. */
+  private boolean isInConflict(Report.Introduction other) {
+    ServerId server = other.standing().server();
+    return (other.activity() != null && other.activity().isTurnedAway())
+        || mirror.directory().boards().stream()
+            .flatMap(board -> board.roster().lost().stream())
+            .anyMatch(server::sameHost);
   }
 
   /** Whether this lane's cluster has that id, or has had it. */

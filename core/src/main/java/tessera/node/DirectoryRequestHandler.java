@@ -9,6 +9,7 @@ import tessera.api.MultiBoardStep;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.directory.BoardEntry;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.AddressDistributor;
@@ -132,7 +133,13 @@ record DirectoryRequestHandler(
                     .<Answer>map(owed -> owed.verdictOn(reminder))
                     .filter(Objects::nonNull)
                     .findAny()
-                    .orElse(failure)));
+                    .orElse(mayRegainCommits() ? Answer.Verdict.WAIT : failure)));
+  }
+
+  /** A server that the recovery awaits may have a decider's commits in its former mirror. */
+  private boolean mayRegainCommits() {
+    Directory copy = mirror.directory();
+    return copy.whyIncomplete().isPresent() && !copy.awaitsOnlyConfirmation();
   }
 
   private void findPurged(String name, long deadlineNanos, Consumer<Answer> answer) {

@@ -121,6 +121,9 @@ public final class Formats {
   /** A recovery records its awaited strangers with its id, and only an operator excuses them. */
   public static final int KEPT_STRANGERS = 14;
 
+  /** A recovering directory takes back the commits that a purged decider owes. */
+  public static final int OFFERED_COMMITS = 14;
+
   /** The id of a board's ninth era joins its two oldest, instead of leaving one out. */
   public static final int MERGED_ERAS = 14;
 

@@ -39,7 +39,7 @@ final class RestoreCommand implements Callable<Integer> {
   private static final long STEADY_MILLIS = 2_000;
   private static final String END = "/v1/init?restored=1";
   private static final String STAYS_FENCED =
-      "The old cluster stays fenced, although this restore has failed. To let it serve again, start the new servers on empty folders.";
+      "The old cluster stays fenced, although this restore has failed. Run this again to finish it. If the new cluster has never served, you can instead start its servers on empty folders, which lets the old one serve again.";
 
   @Parameters(paramLabel = "FILE", description = "What `tessera backup` wrote.")
   Path file;

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer;
@@ -266,14 +267,28 @@ class EraIdsTest {
   }
 
   @Test
-  void aNewEditFromASlowClockIsAppliedStraightAfterARestore() {
+  void anEditFromJustBeforeARestoreIsAppliedOnlyOnceItsClientHasRenewedIt() {
     restore(backUp(), KEEP_SEQS);
     // The boards were opened a little over five seconds ago, so this is four before that.
     long atMillis = fleet.server(A).wallMillis() - 9_000;
     var parts = List.of(part("north", null, Ops.book("new", "B1", 2, 3)));
 
     assertThat(ask(new Request.Edit("s", "c", 1, atMillis, 0, parts)))
+        .isEqualTo(Answer.Invalid.BEFORE_LOSS);
+    assertThat(ask(new Request.Edit("s", "c", 1, atMillis + 9_000, 0, parts)))
         .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it has the bytes of a new edit", withExceptions = Violation.class)
+  void aLateCopyWithoutATimeIsNotAppliedAfterARestore() {
+    List<Request.Part> parts = restoreFromBeforeARejection().parts();
+    long nowMillis = fleet.server(A).wallMillis();
+
+    Answer again = ask(new Request.Edit("s", "c", 1, nowMillis, 0, parts).undated(true));
+
+    Violation.require(
+        !(again instanceof Answer.Confirmed), "a rejected edit is applied nowhere", "%s", again);
   }
 
   private Request.Edit restoreFromBeforeARejection() {

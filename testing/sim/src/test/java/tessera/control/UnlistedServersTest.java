@@ -60,6 +60,27 @@ final class UnlistedServersTest extends TwoDirectoriesScenario {
   }
 
   @Test
+  void neitherServesIfThatWordWasFalseAndTheNameWasEditedOnBothSides() {
+    forgetNorthAndItsServers();
+    order(new Command.Remove(Directory.UNLISTED), C);
+    fleet.network().partition(List.of(D, E, F));
+    fleet.restart(D, E, F);
+    var again =
+        new Request.CreateBoard("north", "berth-plan", 3, "", List.of(), "{}".getBytes(UTF_8));
+    await(() -> ask(again, C) instanceof Answer.Created);
+    fleet.runFor(NOTICED);
+    confirm("old board", D);
+    confirm("new board", C);
+
+    fleet.network().heal();
+    fleet.runFor(AGES);
+
+    assertNeitherServes();
+    adopt(List.of(D, E, F), C);
+    assertThat(stateVia(D)).contains("new board");
+  }
+
+  @Test
   void thatWordCanBeGivenAtOnce() {
     fleet.wipe(A, B);
     fleet.runFor(NOTICED);

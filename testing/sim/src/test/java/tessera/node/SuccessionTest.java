@@ -262,6 +262,17 @@ final class SuccessionTest {
     assertFenced(OLD);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theBackupOfARestoredClusterHasTheOldAddressesUnlessItIsATrial(boolean replaces) {
+    OLD.forEach(number -> machines.get(number).kill());
+    restore(NEW, new BackupRequest.Succeed(source, replaces, ADDRESSES, !replaces), false);
+
+    var roll = (Report.Roll) machines.get(11).ask(new BackupRequest.ListServers());
+
+    assertThat(roll.addresses()).hasSize(NEW.size() + (replaces ? OLD.size() : 0));
+  }
+
   @Test
   void aClusterThatWasNotRestoredFromTheBackupReplacesNobody() {
     machines.startEmpty(NEW, 11, 12, 13);
