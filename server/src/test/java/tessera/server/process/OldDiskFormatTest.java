@@ -78,11 +78,11 @@ final class OldDiskFormatTest {
 
   /**
    * These five servers have also been through a mistaken loss of {@code south} and {@code east},
-   * and hold kept copies of both. Those of format 12 have two lanes, and have redone the lost edits
-   * of {@code south}.
+   * and hold kept copies of both. Those from format 12 on have two lanes. Those of format 13 have
+   * lost only {@code south}.
    */
   @ParameterizedTest
-  @ValueSource(ints = {11, 12})
+  @ValueSource(ints = {11, 12, 13})
   void boardsAndKeptCopiesAreAsTheyWereBeforeAndAfterFinalizing(
       int format, @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
     var folders = new OldFolders("disk-" + format);
@@ -105,6 +105,33 @@ final class OldDiskFormatTest {
         server.awaitReady();
         folders.assertThatBoardsAreAsTheyWere(server);
       }
+    }
+  }
+
+  @Test
+  void labelsRetentionAndADeletedBoardOfFormat13CanStillBeUsed(
+      @TempDir(cleanup = ON_SUCCESS) Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 5, OldFolders.SECRET)) {
+      new OldFolders("disk-13").start(cluster.servers);
+      for (ProcessCluster.Server server : cluster.servers) {
+        server.awaitReady();
+      }
+      ProcessCluster.Server first = cluster.server("s1");
+      assertThat(first.http.insist("POST", "/v1/upgrade/finalize", "").code()).isEqualTo(200);
+
+      assertThat(read(first, "north/retention").field("retainDays")).isEqualTo("90");
+      assertThat(
+              first
+                  .http
+                  .insist("PATCH", "/v1/boards/north/labels", "{'a':'b'}")
+                  .json()
+                  .path("labels"))
+          .isEqualTo(Http.json("{'a':'b','port':'rtm'}"));
+      assertThat(read(first, "shelved").code()).isEqualTo(404);
+      assertThat(first.http.insist("POST", "/v1/boards/shelved/undelete", "").code())
+          .isEqualTo(200);
+      assertThat(read(first, "shelved").field("hash"))
+          .isEqualTo("8ddb1054075b67ae1c8ff66e2a4741b4");
     }
   }
 
