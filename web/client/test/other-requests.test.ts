@@ -9,17 +9,6 @@ const add = (value: string) => ({ op: "add", path: "/list/-", value }) as const;
 const failure = (code: number, status: string, reason: string) =>
   Response.json({ status, reason, message: reason }, { status: code });
 
-/** Runs the world until the promise has settled. */
-async function settled<T>(world: World, promise: Promise<T>): Promise<T> {
-  let isOver = false;
-  const end = () => {
-    isOver = true;
-  };
-  promise.then(end, end);
-  await world.until(() => isOver);
-  return promise;
-}
-
 test.each<[string, (client: Client) => Promise<unknown>]>([
   ["label", (it) => it.label("doc", { stage: "draft" })],
   ["delete", (it) => it.delete("doc")],
@@ -36,7 +25,7 @@ test.each<[string, (client: Client) => Promise<unknown>]>([
   };
   const client = await world.connect("ines", { servers: ["http://s1", "http://s2"] });
 
-  await settled(world, change(client));
+  await world.settled(change(client));
 
   expect(sent).toEqual(Array(2).fill(expect.stringMatching(/[?&]revision=41$/)));
 });
@@ -56,12 +45,12 @@ test("nothing is sent that an earlier release would misread", async () => {
     () => client.findEdits("doc", { subject: "ivo" }),
     () => client.boards(),
   ]) {
-    await expect(settled<unknown>(world, call())).rejects.toMatchObject({ reason: "not_possible" });
+    await expect(world.settled<unknown>(call())).rejects.toMatchObject({ reason: "not_possible" });
   }
   client.edit({ board: "doc", ops: [add("plain")] });
   const guarded = client.edit({ board: "doc", ops: [add("guarded")], ifSeq: 7 });
 
-  expect(await settled(world, guarded.outcome)).toMatchObject({ reason: "not_possible" });
+  expect(await world.settled(guarded.outcome)).toMatchObject({ reason: "not_possible" });
   expect(world.cluster.requests("edit")).toHaveLength(1);
   expect(sent).toEqual([]);
 });
@@ -82,7 +71,7 @@ test("a revert that may have been applied is never failed", async () => {
     attempts++ === 0 ? failure(504, "unknown", "late") : failure(403, "invalid", "forbidden");
   const client = await world.connect("ines");
 
-  const outcome = await settled(world, client.revert("doc", { toSeq: 1, ifSeq: 2 }));
+  const outcome = await world.settled(client.revert("doc", { toSeq: 1, ifSeq: 2 }));
 
   expect(outcome).toMatchObject({ status: "unknown", reason: "forbidden" });
 });
@@ -97,14 +86,14 @@ test("a revert takes its turn among the edits, and the copy has it once it is co
     return Response.json(await server.edit({ board: "doc", ops }).outcome);
   };
   const board = client.open("doc", json);
-  await settled(world, board.ready());
+  await world.settled(board.ready());
 
   board.edit(add("earlier"));
   const shown = client.revert("doc", { toSeq: 0, ifSeq: 1 }).then(() => board.current().state);
   const later = board.edit(add("later"));
 
-  expect(await settled(world, shown)).toEqual({ list: ["later"] });
-  expect(await settled(world, later.outcome)).toEqual({ status: "confirmed", seqs: { doc: 3 } });
+  expect(await world.settled(shown)).toEqual({ list: ["later"] });
+  expect(await world.settled(later.outcome)).toEqual({ status: "confirmed", seqs: { doc: 3 } });
 });
 
 test("a revoked token is replaced", async () => {
@@ -120,5 +109,5 @@ test("a revoked token is replaced", async () => {
 
   const edit = client.edit({ board: "doc", ops: [add("a")] });
 
-  expect(await settled(world, edit.outcome)).toMatchObject({ status: "confirmed" });
+  expect(await world.settled(edit.outcome)).toMatchObject({ status: "confirmed" });
 });

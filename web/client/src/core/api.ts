@@ -70,7 +70,7 @@ export interface Client extends Catalog {
   /** Puts a board back in one edit, which is like any other but is not shown early. It never rejects. */
   revert(board: string, revert: Revert): Promise<Outcome>;
 
-  /** Sends an authenticated GET or PUT of the HTTP API to whichever server answers. */
+  /** Sends an authenticated request of the HTTP API to whichever server answers, and loads its body. */
   fetch(path: string, init?: RequestInit): Promise<Response>;
 
   /** Edits without an outcome end as `unknown`, and stay in the store for the next client. */

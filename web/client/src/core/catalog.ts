@@ -11,7 +11,8 @@ import type {
 } from "./catalog-api.ts";
 import type { Fleet } from "./fleet.ts";
 import { demand } from "./guards.ts";
-import { json, pathOf, queryOf } from "./http.ts";
+import { getWhole, json, pathOf, queryOf } from "./http.ts";
+import type { Seen } from "./seen.ts";
 
 /** A longer silence would be taken for a server's failure, so a wait is several requests. */
 const MAX_WAIT_MILLIS = 2000;
@@ -19,9 +20,11 @@ const MAX_WAIT_MILLIS = 2000;
 /** Labels, deletion, the listing, the feed and search. */
 export class CatalogRequests implements Catalog {
   readonly #fleet: Fleet;
+  readonly #seen: Seen;
 
-  constructor(fleet: Fleet) {
+  constructor(fleet: Fleet, seen: Seen) {
     this.#fleet = fleet;
+    this.#seen = seen;
   }
 
   async createBoard(board: string, settings: BoardSettings): Promise<void> {
@@ -34,14 +37,17 @@ export class CatalogRequests implements Catalog {
 
   async delete(board: string): Promise<void> {
     await this.#ask(pathOf(board, ""), { method: "DELETE" });
+    this.#seen.onShown(board);
   }
 
   async undelete(board: string): Promise<void> {
     await this.#ask(pathOf(board, "/undelete"), { method: "POST" });
+    this.#seen.onShown(board);
   }
 
   async purge(board: string): Promise<void> {
     await this.#ask(pathOf(board, "", { purge: true }), { method: "DELETE" });
+    this.#seen.onShown(board);
   }
 
   /** It always names a glob, since an admin would otherwise be told the boards' servers. */
@@ -51,7 +57,12 @@ export class CatalogRequests implements Catalog {
   }
 
   search<Call>(search: Search): Promise<Matches<Call>> {
-    return this.#ask(`/v1/search${queryOf(search)}`);
+    // A server that is cut off answers too, with the boards that it cannot reach as unavailable.
+    return getWhole<Matches<Call>>(
+      this.#fleet,
+      () => this.#ask(`/v1/search${queryOf(search)}`),
+      (it) => !it.settled && it.unavailable?.length > 0,
+    );
   }
 
   async changes<Op>({ waitMs = 0, cursor, ...feed }: ChangesRequest = {}): Promise<Changes<Op>> {
@@ -60,7 +71,7 @@ export class CatalogRequests implements Catalog {
     for (;;) {
       const left = Math.ceil(Math.min(Math.max(0, end - environment.now()), MAX_WAIT_MILLIS));
       const page = await this.#ask("/v1/changes", json("POST", { ...feed, cursor, waitMs: left }));
-      if (page.events.length > 0 || environment.now() >= end || this.#fleet.closed) return page;
+      if (page.events.length > 0 || !(environment.now() < end) || this.#fleet.closed) return page;
       cursor = page.cursor;
     }
   }
@@ -71,6 +82,8 @@ export class CatalogRequests implements Catalog {
       try: _try,
       ...answer
     } = await (await demand(this.#fleet, path, init)).json();
+    for (const it of answer.events ?? answer.matches ?? answer.boards ?? [])
+      this.#seen.onShown(it.board, it.deleted ? undefined : it.seq);
     return answer;
   }
 }

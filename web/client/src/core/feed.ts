@@ -3,7 +3,7 @@ import { sleep } from "./environment.ts";
 import type { Fleet } from "./fleet.ts";
 import type { Link, Position } from "./link.ts";
 import type { Retries } from "./retry.ts";
-import { isEarlierEra } from "./seen.ts";
+import { isEarlierEra, type Seen } from "./seen.ts";
 import {
   type Answer,
   type Denial,
@@ -42,6 +42,7 @@ export class Feed {
   stalled: string | undefined;
 
   readonly #fleet: Fleet;
+  readonly #seen: Seen;
   readonly #board: string;
   readonly #owner: FeedOwner;
   /** Ends the current watch, so that the next one starts. */
@@ -54,8 +55,9 @@ export class Feed {
   #probing = false;
   #closed = false;
 
-  constructor(fleet: Fleet, board: string, owner: FeedOwner) {
+  constructor(fleet: Fleet, seen: Seen, board: string, owner: FeedOwner) {
     this.#fleet = fleet;
+    this.#seen = seen;
     this.#board = board;
     this.#owner = owner;
   }
@@ -124,12 +126,16 @@ export class Feed {
     era: string | undefined,
     retries: Retries,
   ): Promise<Denial | undefined> {
-    const mayBeOld = this.#hasMetMajority || this.stalled !== undefined;
-    const answer = await (mayBeOld
-      ? this.#read(retries, atLeast, era)
-      : this.#readCurrent(retries));
+    const shown = this.#seen.shownOf(this.#board);
+    const mayBeOld = (this.#hasMetMajority || this.stalled !== undefined) && Number.isFinite(shown);
+    const any = mayBeOld ? await this.#read(retries, atLeast, era) : undefined;
+    const needsMajority = any === undefined || (any.status === "ok" && any.seq < shown);
+    const answer = needsMajority ? await this.#readCurrent(retries) : any;
     if (answer.status !== "ok") return answer;
-    if (!mayBeOld) this.#hasMetMajority = true;
+    if (needsMajority) {
+      this.#hasMetMajority = true;
+      this.#seen.onCurrent(this.#board, shown);
+    }
     this.#onRead(answer);
     return undefined;
   }
@@ -228,6 +234,8 @@ export class Feed {
       const position = this.#owner.position();
       const seen = "after" in position ? position.after : 0;
       const answer = await (wasCurrent ? this.#read(retries) : this.#readCurrent(retries));
+      if (answer.status === "invalid" && answer.reason === "no_such_board" && !this.#closed)
+        return this.#owner.onFailed(answer);
       // A board that is in doubt is not stalled. One that is behind the copy has gone on without it.
       const isServed =
         answer.status === "ok" ? answer.seq >= seen : wasCurrent && answer.reason === "in_doubt";

@@ -29,9 +29,7 @@ const REDISCOVER_MILLIS = 60_000;
 /** Beyond this many links, a hint to open another is ignored. */
 const MAX_HINTED_LINKS = 16;
 /** The slowest uplink that is allowed for has 8 kbit/s. */
-const MAX_MILLIS_PER_BYTE = 1;
-const FETCH_ATTEMPTS = 3;
-const FETCH_TIMEOUT_MILLIS = 10_000;
+export const MAX_MILLIS_PER_BYTE = 1;
 /** This machine has slept, or its clock was set, if its two clocks have drifted so far apart. */
 const SLEEP_MILLIS = 10_000;
 
@@ -62,6 +60,7 @@ interface Known {
 export class Fleet implements LinkOwner, Home {
   readonly environment: Environment;
   readonly settings: FleetSettings;
+  readonly credentials: Credentials;
   readonly connection: Signal<Connection>;
   readonly servers: readonly string[];
   cluster: string | undefined;
@@ -74,7 +73,6 @@ export class Fleet implements LinkOwner, Home {
   onClusterKnown = () => {};
   closed = false;
 
-  readonly #credentials: Credentials;
   readonly #byUrl = new Map<string, Known>();
   /** For each board, the server that it failed over to. */
   readonly #routes = new Map<string, Known>();
@@ -101,7 +99,7 @@ export class Fleet implements LinkOwner, Home {
     if (settings.servers.length === 0) throw new Error("give at least one server's URL");
     this.environment = environment;
     this.settings = settings;
-    this.#credentials = credentials;
+    this.credentials = credentials;
     this.#budget = new RetryBudget(environment);
     this.#reconnects = new Backoff(environment);
     for (const url of settings.servers) this.#add(url, url.replace(/\/+$/, ""));
@@ -131,8 +129,12 @@ export class Fleet implements LinkOwner, Home {
     return environment.wallMillis ? environment.wallMillis() - environment.now() : 0;
   }
 
+  get serverCount(): number {
+    return this.#byUrl.size;
+  }
+
   awaitsToken(): boolean {
-    return !this.closed && this.#credentials.awaitsRenewal();
+    return !this.closed && this.credentials.awaitsRenewal();
   }
 
   /** The server with its name, which may have been learnt since the link was opened. */
@@ -158,17 +160,27 @@ export class Fleet implements LinkOwner, Home {
    *
    * @param bytes the size of a request that may be large, since a ping waits behind its upload
    */
-  async ask<Success extends { status: string }>(
+  ask<Success extends { status: string }>(
     board: string,
     request: Request,
     retries: Retries,
     bytes = 0,
   ): Promise<Answer<Success>> {
-    if (this.closed) return CLOSED;
-    const link = this.linkFor(board);
     const mayBeLarge = request.type === "read" || request.type === "history";
     const maxGraceMillis = mayBeLarge ? Number.POSITIVE_INFINITY : bytes * MAX_MILLIS_PER_BYTE;
-    const answer = await link.ask<Success>(request, Math.min(retries.graceMillis, maxGraceMillis));
+    const graceMillis = Math.min(retries.graceMillis, maxGraceMillis);
+    return this.attempt(board, retries, (link) => link.ask<Success>(request, graceMillis));
+  }
+
+  /** Does the same for a request of any kind, which `send` gives to the link's server. */
+  async attempt<Success extends { status: string }>(
+    board: string,
+    retries: Retries,
+    send: (link: Link) => Promise<Answer<Success>>,
+  ): Promise<Answer<Success>> {
+    if (this.closed) return CLOSED;
+    const link = this.linkFor(board);
+    const answer = await send(link);
     if (!isRetryable(answer) || answer.reason !== "unreachable") retries.onHeard();
     else if (answer.status === "unknown") retries.onSilence();
     if (answer.status === "refused" && retries.failures > 0)
@@ -182,21 +194,26 @@ export class Fleet implements LinkOwner, Home {
 
   /** A token that is turned down causes a refusal while another may come, and no longer. */
   finalIfUnauthorized(link: Link, why: Denial): Denial {
-    const isTurnedDown = why.status === "refused" && why.reason === "unauthorized";
-    if (!isTurnedDown || !this.#credentials.isFixed()) return why;
+    const isTurnedDown = why.status === "refused" && isTokenProblem(why);
+    if (!isTurnedDown || !this.credentials.isFixed()) return why;
     // The next connection's hello tells whether the token is still of use.
     link.close();
-    return this.#credentials.isSpent() && !this.#isConnected()
-      ? { ...why, status: "invalid" }
-      : why;
+    return this.credentials.isSpent() && !this.#isConnected() ? { ...why, status: "invalid" } : why;
   }
 
   /** Retries until an answer is final or `patienceMs` has passed. Use it for reads only. */
-  async askWithRetries<Fields>(board: string, request: Request): Promise<Answer<Ok<Fields>>> {
+  askWithRetries<Fields>(board: string, request: Request): Promise<Answer<Ok<Fields>>> {
+    return this.repeat((retries) => this.ask<Ok<Fields>>(board, request, retries));
+  }
+
+  /** Does the same for any request that is safe to repeat. */
+  async repeat<Success extends { status: string }>(
+    attempt: (retries: Retries) => Promise<Answer<Success>>,
+  ): Promise<Answer<Success>> {
     const deadline = this.environment.now() + this.settings.patienceMs;
     const retries = this.retries(deadline);
     for (;;) {
-      const answer = await this.ask<Ok<Fields>>(board, request, retries);
+      const answer = await attempt(retries);
       if (!isRetryable(answer) || this.closed || this.environment.now() > deadline) return answer;
       await retries.pause(answer.retryAfterMs);
     }
@@ -261,41 +278,9 @@ export class Fleet implements LinkOwner, Home {
     link.retire(why.reason, why.message);
   }
 
-  /** A request whose token is turned down has had no effect, so it is repeated with a new one. */
-  /** @param onDoubt is called for each attempt that may have had an effect, and has been repeated */
-  async fetch(path: string, init: RequestInit = {}, onDoubt = () => {}): Promise<Response> {
-    const { token } = this.#credentials;
-    const response = await this.#fetchFromAny(path, init, onDoubt);
-    if (response.status !== 401 || !(await this.#credentials.replace(token))) return response;
-    void response.body?.cancel();
-    return this.#fetchFromAny(path, init, onDoubt);
-  }
-
-  async #fetchFromAny(path: string, init: RequestInit, onDoubt: () => void): Promise<Response> {
-    const untried = this.#known();
-    for (let attempt = 1; ; attempt++) {
-      const target = this.#best(untried);
-      untried.splice(untried.indexOf(target), 1);
-      const isLast = attempt === FETCH_ATTEMPTS || untried.length === 0;
-      const headers = new Headers(init.headers);
-      headers.set("Authorization", `Bearer ${this.#credentials.token}`);
-      const signal = init.signal ?? AbortSignal.timeout(FETCH_TIMEOUT_MILLIS);
-      try {
-        const url = target.server.url + path;
-        const response = await this.environment.fetch(url, { ...init, headers, signal });
-        if (isLast || response.status < 503) return response;
-        // Even a 503 may be that of a proxy, which has passed the request on.
-        onDoubt();
-      } catch (error) {
-        onDoubt();
-        if (isLast || init.signal?.aborted) throw error;
-      }
-    }
-  }
-
   close(): void {
     this.closed = true;
-    this.#credentials.close();
+    this.credentials.close();
     this.#budget.close();
     const links = [...this.#known().flatMap((it) => [it.link, it.former]), ...this.#leaving];
     for (const link of links) link?.close(CLOSED.reason, CLOSED.message);
@@ -305,10 +290,10 @@ export class Fleet implements LinkOwner, Home {
     if (answer.status === "ok") {
       this.#reconnects = new Backoff(this.environment);
       this.#nextDialAt = Number.NEGATIVE_INFINITY;
-      this.#credentials.onAccepted(token, this.time() ?? 0);
+      this.credentials.onAccepted(token, this.time() ?? 0);
       this.discovery = this.#discover(link);
     } else if (isTokenProblem(answer)) {
-      this.#credentials.onTurnedDown(token, answer.message);
+      this.credentials.onTurnedDown(token, answer.message);
     }
   }
 
@@ -382,7 +367,7 @@ export class Fleet implements LinkOwner, Home {
     if (former.health === "ready" && successor?.health !== "ready") {
       known.link = former;
       successor?.close();
-      former.renew(this.#credentials.token);
+      former.renew(this.credentials.token);
       void this.#discover(former);
     } else {
       former.close();
@@ -397,9 +382,9 @@ export class Fleet implements LinkOwner, Home {
     if (this.#isPresenting) return;
     this.#isPresenting = true;
     const retries = this.retries();
-    while (!this.closed && this.#credentials.awaitsHello()) {
+    while (!this.closed && this.credentials.awaitsHello()) {
       await this.ask("", { type: "ping" }, retries);
-      if (this.#credentials.awaitsHello()) await retries.pause();
+      if (this.credentials.awaitsHello()) await retries.pause();
     }
     this.#isPresenting = false;
   }
@@ -470,7 +455,7 @@ export class Fleet implements LinkOwner, Home {
       if (known.former) link.close();
       else [known.former, known.link] = [link, undefined];
     }
-    const { token } = this.#credentials;
+    const { token } = this.credentials;
     known.link ??= new Link(this.environment, this, known.server, token, this.settings.silenceMs);
     return known.link;
   }

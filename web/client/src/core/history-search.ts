@@ -30,8 +30,10 @@ export async function searchHistory(
   const isTry = ({ client, n }: Applied<unknown>) =>
     tries.some((it) => it.client === client && it.n === n);
   for (const [index, board] of edit.boards.entries()) {
-    const head = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
-    if (head.status !== "ok") return cannotTell(head);
+    const read = await fleet.askWithRetries<Snapshot>(board, { type: "read", board });
+    if (read.status !== "ok" && !read.deleted) return cannotTell(read);
+    // A deleted board tells neither its `seq` nor its era, but its history may still show the edit.
+    const head = read.status === "ok" ? read : { seq: Number.POSITIVE_INFINITY, era: undefined };
     const start = Math.max(
       first.after[index] ?? 0,
       Math.min(...tries.map((it) => clearSeqs?.get(it.client) ?? 0)),
@@ -42,7 +44,8 @@ export async function searchHistory(
     // `seq` jumps at an accepted loss, and the edit may be among those that were lost or dropped.
     // In another era it may even lie before the start.
     const era = first.eras?.[index] ?? edit.eras[board]?.id;
-    let hasJumped = head.era !== undefined && era !== undefined && head.era !== era;
+    let hasJumped =
+      read.status !== "ok" || (head.era !== undefined && era !== undefined && head.era !== era);
     let searched = start;
     for (let after = start; !found && !isOvertaken && after < head.seq; ) {
       const request = { type: "history", board, after } as const;

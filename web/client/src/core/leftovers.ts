@@ -3,6 +3,7 @@ import type { Credentials } from "./credentials.ts";
 import type { Fleet } from "./fleet.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { Outbox, type OutboxOwner } from "./outbox.ts";
+import { Seen } from "./seen.ts";
 import type { Store } from "./store.ts";
 
 export interface LeftoversOwner {
@@ -37,7 +38,7 @@ export class Leftovers {
     this.#store = store;
     this.#owner = owner;
     this.#newOutbox = () =>
-      new Outbox(fleet, store, credentials, {
+      new Outbox(fleet, store, credentials, new Seen(), {
         explain: (outcome) => outcome,
         onChange() {},
         onOutcome: owner.onOutcome,

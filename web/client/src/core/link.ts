@@ -160,6 +160,11 @@ export class Link {
     this.tell({ type: "unwatch", board });
   }
 
+  /** Has a silence noticed as soon as if a request were open, for the sake of one over HTTP. */
+  keepAsking(): void {
+    if (this.#calls.size === 0) void this.ask({ type: "ping" });
+  }
+
   /** Sends a request whose answer does not matter, if it can be sent now. */
   tell(request: object): void {
     if (this.#greeted) this.#send(UNHEEDED_REF, request);

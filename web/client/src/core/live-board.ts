@@ -8,7 +8,14 @@ import { Presence } from "./presence.ts";
 import { Replica } from "./replica.ts";
 import { noteEra } from "./seen.ts";
 import { Signal } from "./signal.ts";
-import { type Event, isRetryable, type Ok, type Snapshot, TesseraError } from "./wire.ts";
+import {
+  type Denial,
+  type Event,
+  isRetryable,
+  type Ok,
+  type Snapshot,
+  TesseraError,
+} from "./wire.ts";
 
 const MAX_RECENT = 200;
 const CONNECTING: BoardStatus = { kind: "connecting" };
@@ -48,7 +55,7 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.signal = new Signal(fleet.environment, () => this.#show());
     // The view includes its server's name, and a seed's name is learned only after connecting.
     this.#unsubscribe = fleet.connection.subscribe(() => this.signal.invalidate());
-    this.#feed = new Feed(fleet, id, this);
+    this.#feed = new Feed(fleet, outbox.marks, id, this);
     for (const edit of outbox.openOn(id)) this.replica.onLocalChange(edit);
     void this.#feed.run();
   }
@@ -111,14 +118,15 @@ export class LiveBoard<State, Op> implements FeedOwner {
       return;
     }
     if (event.type === "ended" && event.reason === "ahead") {
-      this.#outbox.forget(this.#id);
+      this.#outbox.marks.forget(this.#id);
       this.replica.isSetAside = true;
       this.#view = 0;
       this.#feed.reload();
       return;
     }
     if (event.type === "ended") {
-      this.onFailed({ reason: "no_such_board", message: `board ${this.#id} has been deleted` });
+      const message = `board ${this.#id} has been deleted`;
+      this.onFailed({ reason: "no_such_board", message, deleted: true });
       return;
     }
     if (event.type === "edit") {
@@ -143,9 +151,11 @@ export class LiveBoard<State, Op> implements FeedOwner {
     this.signal.invalidate();
   }
 
-  onFailed({ reason, message }: { reason: string; message: string }): void {
+  onFailed({ reason, message, deleted }: Omit<Denial, "status">): void {
     this.#failure ??= { kind: "failed", reason, message };
-    if (reason === "no_such_board") this.#outbox.forget(this.#id);
+    // A deleted board comes back unchanged.
+    if (deleted) this.#outbox.marks.onShown(this.#id);
+    else if (reason === "no_such_board") this.#outbox.marks.forget(this.#id);
     this.#feed.close();
     this.presence.close();
     this.#unsubscribe();

@@ -5,9 +5,10 @@ import { CLOSED, type Fleet } from "./fleet.ts";
 import { Keeper } from "./keeper.ts";
 import { LocalEdit, withVersions } from "./local-edit.ts";
 import { clientId } from "./names.ts";
+import { Patience } from "./patience.ts";
 import { Pipeline } from "./pipeline.ts";
 import { excludeOtherMakers, excludeStrangers } from "./premises.ts";
-import { type EraMark, Seen } from "./seen.ts";
+import type { EraMark, Seen } from "./seen.ts";
 import { Signal } from "./signal.ts";
 import {
   MAX_EARLIER_NAMES,
@@ -65,7 +66,8 @@ export interface Relations {
 export class Outbox implements Names {
   readonly subject: string;
   readonly unanswered: Signal<readonly Edit[]>;
-  readonly marks = new Seen();
+  readonly marks: Seen;
+  readonly patience: Patience;
 
   readonly #fleet: Fleet;
   readonly #keeper: Keeper;
@@ -96,11 +98,19 @@ export class Outbox implements Names {
   #lastRestoredId = 0;
   #lastN = 0;
 
-  constructor(fleet: Fleet, store: Store, credentials: Credentials, owner: OutboxOwner) {
+  constructor(
+    fleet: Fleet,
+    store: Store,
+    credentials: Credentials,
+    marks: Seen,
+    owner: OutboxOwner,
+  ) {
     this.subject = credentials.subject;
     this.#credentials = credentials;
     this.#random = fleet.environment.uniqueId();
     this.#fleet = fleet;
+    this.marks = marks;
+    this.patience = new Patience(fleet);
     this.#keeper = new Keeper(fleet, store, {
       onStored: () => this.unanswered.invalidate(),
       // The write may be waiting for a client that took the edit, and has gone since.
@@ -300,11 +310,6 @@ export class Outbox implements Names {
     return edit.isKept || this.#keeper.hasStore() ? edit.boards.filter(isUnseen) : [];
   }
 
-  /** Forgets a deleted board, since a new board with its name would start from `seq` 0. */
-  forget(board: string): void {
-    this.marks.forget(board);
-  }
-
   /** Returns this client's unanswered edit that the event reports, if there is one. */
   find(event: Applied<unknown>): LocalEdit | undefined {
     const mayBeOurs = this.#named.size > 0 && event.subject === this.subject;
@@ -434,6 +439,7 @@ export class Outbox implements Names {
   #enqueue(edit: LocalEdit): void {
     for (const id of [...edit.awaited(), ...edit.unseen]) this.#open.get(id)?.dependents.add(edit);
     this.#open.set(edit.id, edit);
+    this.patience.onQueued(edit);
     for (const board of edit.boards) {
       const pipeline = this.#pipelines.get(board);
       if (pipeline) pipeline.add(edit);
@@ -516,6 +522,8 @@ export class Outbox implements Names {
     if (edit.stage !== "leading") return;
     edit.advance("decided");
     this.#remember(edit, outcome);
+    if (outcome.status === "confirmed" || outcome.status === "rejected")
+      this.patience.onJudged(edit);
     const dependents = [...edit.dependents];
     // Those that were sent early name a version which will never exist.
     const isVoid = outcome.status === "rejected" || outcome.status === "failed";

@@ -24,14 +24,18 @@ export class Past {
   }
 
   async readAt(board: string, moment: Moment): Promise<PastState> {
+    const path = pathOf(board, "", checked(moment));
     const era = await this.#eraOf(board);
-    const state: PastState = await (await demand(this.#fleet, pathOf(board, "", moment))).json();
+    const state: PastState = await (await demand(this.#fleet, path)).json();
     this.#seen.seeUnlessPast(board, state.seq, era);
     return state;
   }
 
   async readCsv(board: string, moment?: Moment): Promise<string> {
-    return (await demand(this.#fleet, pathOf(board, "", { ...moment, format: "csv" }))).text();
+    const query = { ...(moment && checked(moment)), format: "csv" };
+    const table = await demand(this.#fleet, pathOf(board, "", query));
+    this.#seen.onShown(board, moment && "seq" in moment ? moment.seq : undefined);
+    return table.text();
   }
 
   async findEdits<Op>(board: string, filter: HistoryFilter): Promise<HistoryPage<Op>> {
@@ -39,6 +43,7 @@ export class Past {
     const { events, next } = await (
       await demand(this.#fleet, pathOf(board, "/history", { ...filter, era }))
     ).json();
+    this.#seen.onShown(board, events.at(-1)?.seq ?? 0);
     if (next === undefined) return { events };
     this.#seen.renew(board, [next]);
     return { events, next };
@@ -65,4 +70,10 @@ export class Past {
     if (answer.status !== "ok") throw new TesseraError(answer);
     return answer.era;
   }
+}
+
+/** A parameter without a value is left out, and the server would then give the present. */
+function checked(moment: Moment): Moment {
+  if (Object.values(moment).some((it) => it !== undefined && it !== null)) return moment;
+  throw new TesseraError({ reason: "malformed", message: "a moment needs a seq or a time" });
 }

@@ -82,6 +82,8 @@ export function numbersIn({ ops, ifSeq, revert }: Part): number[] {
 /** How far this client has confirmed or shown each board, and in which era. */
 export class Seen {
   readonly #boards = new Map<string, Board>();
+  /** The `seq`s that answers have shown without an era, so that no replica can be asked for them. */
+  readonly #shown = new Map<string, number>();
 
   has(board: string): boolean {
     return this.#boards.has(board);
@@ -186,6 +188,21 @@ export class Seen {
     return true;
   }
 
+  /** Without a `seq`, as for a deletion, only the board's majority is known to have what was shown. */
+  onShown(board: string, seq = Number.POSITIVE_INFINITY): void {
+    this.#shown.set(board, Math.max(seq, this.shownOf(board)));
+  }
+
+  shownOf(board: string): number {
+    return this.#shown.get(board) ?? 0;
+  }
+
+  /** Notes that the majority has given a state since that `seq` was shown. */
+  onCurrent(board: string, shown: number): void {
+    if (this.shownOf(board) === shown) this.#shown.delete(board);
+  }
+
+  /** Drops the numbers of an era that was set aside, or of a board that no longer exists. */
   forget(board: string): void {
     this.#boards.delete(board);
   }

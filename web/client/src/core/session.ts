@@ -4,6 +4,7 @@ import { Credentials, type TokenSource } from "./credentials.ts";
 import type { Environment } from "./environment.ts";
 import { CLOSED, Fleet } from "./fleet.ts";
 import { guarded } from "./guards.ts";
+import { fetchFromAny } from "./http.ts";
 import { Leftovers } from "./leftovers.ts";
 import { LiveBoard } from "./live-board.ts";
 import type { LocalEdit } from "./local-edit.ts";
@@ -11,6 +12,7 @@ import type { Model } from "./model.ts";
 import { Outbox, type Relations } from "./outbox.ts";
 import { Past } from "./past.ts";
 import { excludeStrangers } from "./premises.ts";
+import { Seen } from "./seen.ts";
 import { tellEach } from "./signal.ts";
 import { NO_STORE, type Store } from "./store.ts";
 import { TesseraError } from "./wire.ts";
@@ -86,7 +88,8 @@ export class Session extends CatalogRequests implements Client {
   readonly #jointUndos = new WeakSet<Edit>();
 
   private constructor(fleet: Fleet, store: Store, credentials: Credentials) {
-    super(fleet);
+    const marks = new Seen();
+    super(fleet, marks);
     this.subject = credentials.subject;
     this.#fleet = fleet;
     this.#store = store;
@@ -100,7 +103,7 @@ export class Session extends CatalogRequests implements Client {
       correct,
       predecessorsOn: (board) => this.#outbox.restoredOn(board),
     });
-    this.#outbox = new Outbox(fleet, store, credentials, {
+    this.#outbox = new Outbox(fleet, store, credentials, marks, {
       explain: (outcome) => this.#explain(outcome),
       onChange: (edit) => {
         for (const board of edit.boards) this.#live(board)?.onLocalChange(edit);
@@ -167,6 +170,12 @@ export class Session extends CatalogRequests implements Client {
         isOpen = false;
       },
     };
+  }
+
+  override async undelete(board: string): Promise<void> {
+    await super.undelete(board);
+    // A copy that has ended would refuse the client's further edits.
+    if (this.#boards.get(board)?.live.hasFailed()) this.#boards.delete(board);
   }
 
   edit(...parts: readonly Part[]): Edit {
@@ -264,7 +273,7 @@ export class Session extends CatalogRequests implements Client {
   }
 
   async fetch(path: string, init?: RequestInit): Promise<Response> {
-    return this.#fleet.fetch(await guarded(this.#fleet, path, init), init);
+    return fetchFromAny(this.#fleet, await guarded(this.#fleet, path, init), init);
   }
 
   close(): void {
@@ -298,6 +307,7 @@ export class Session extends CatalogRequests implements Client {
       board,
       answer.events.map((it) => it.seq),
     );
+    this.#outbox.marks.onShown(board, answer.events.at(-1)?.seq ?? 0);
     return answer.events;
   }
 

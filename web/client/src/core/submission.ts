@@ -5,6 +5,7 @@ import { searchHistory } from "./history-search.ts";
 import { postRevert } from "./http.ts";
 import type { LocalEdit } from "./local-edit.ts";
 import { hasFormerName } from "./names.ts";
+import type { Patience } from "./patience.ts";
 import { expiryOf, isTimelyAtServer, isVoterDown, learnSeq, MAX_AHEAD_MILLIS } from "./probes.ts";
 import type { Retries } from "./retry.ts";
 import { type EraMark, eraField } from "./seen.ts";
@@ -30,6 +31,7 @@ export interface Names {
   readonly subject: string;
   /** The id for new edits. It changes if the user is renamed. */
   readonly client: string;
+  readonly patience: Patience;
   /** Gives the edit a new, unique name and begins to store it: see `LocalEdit.naming`. */
   rename(edit: LocalEdit, at: number): Name;
   /** Returns this client's unanswered edit that the event reports, if there is one. */
@@ -91,7 +93,7 @@ export async function attempt(
   edit.sentIn = guards ? guards.sentIn : undefined;
   edit.doubts.add(sent);
   const answer = revert
-    ? await postRevert(fleet, edit.decider, { ...request, ...revert }, () => edit.doubts.add({}))
+    ? await postRevert(fleet, edit.decider, { ...request, ...revert }, retries)
     : await fleet.ask<Verdict>(
         edit.decider,
         { type: "edit", ...request, follows, timeoutMs: ATTEMPT_MILLIS, boards },
@@ -124,7 +126,10 @@ export async function submit(
     // The time that a user takes to sign in again must not cost them their edits either.
     if (fleet.awaitsToken() || (edit.isKept && isOutage))
       deadline = environment.now() + fleet.settings.patienceMs;
-    return environment.now() < deadline;
+    else if (names.patience.isSpentFor(edit, reason)) return false;
+    if (environment.now() < deadline) return true;
+    names.patience.onSpent(edit, reason);
+    return false;
   };
   const retries = fleet.retries(deadline);
   const decider = edit.decider;

@@ -21,6 +21,8 @@ export interface Denial {
   readonly reason: string;
   readonly message: string;
   readonly retryAfterMs?: number;
+  /** There is `no_such_board` only because it has been deleted. */
+  readonly deleted?: boolean;
   /** The edit is `expired` only because its board has had a loss since its `at`. */
   readonly beforeLoss?: boolean;
   /** The board's present era, if the attempt has named another. */

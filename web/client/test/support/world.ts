@@ -59,6 +59,17 @@ export class World {
     }
   }
 
+  /** Runs until the promise has settled. */
+  async settled<T>(promise: Promise<T>, limitMillis?: number): Promise<T> {
+    let isOver = false;
+    const end = () => {
+      isOver = true;
+    };
+    promise.then(end, end);
+    await this.until(() => isOver, limitMillis);
+    return promise;
+  }
+
   token(subject: string, lifeMillis = 86_400_000, name?: string): string {
     const claims = { sub: subject, name, exp: (this.cluster.time() + lifeMillis) / 1_000 };
     return `header.${Buffer.from(JSON.stringify(claims)).toString("base64url")}.signature`;

@@ -51,7 +51,7 @@ record CatalogQueries(Queries queries, Features features, Environment environmen
     return revision(board, "/v1/revision")
         .thenCompose(
             it -> queries.http(board, "DELETE", "/v1/boards/" + board + "?purge=true&" + it, ""))
-        .thenAccept(done -> {});
+        .thenAccept(done -> queries.shownOf(board).onUnnumbered());
   }
 
   /** Every attempt names the revision from before the first, so none undoes a later change. */
@@ -59,7 +59,8 @@ record CatalogQueries(Queries queries, Features features, Environment environmen
       String board, String method, String rest, String body) {
     String path = "/v1/boards/" + board;
     return revision(board, path + "/revision")
-        .thenCompose(it -> queries.http(board, method, path + rest + it, body));
+        .thenCompose(it -> queries.http(board, method, path + rest + it, body))
+        .whenComplete((done, failure) -> queries.shownOf(board).onUnnumbered());
   }
 
   /**
@@ -93,6 +94,7 @@ record CatalogQueries(Queries queries, Features features, Environment environmen
         .forEach((name, value) -> path.append("&label=").append(encoded(name + ':' + value)));
     return features
         .requiring("listing", () -> queries.http(ANY_BOARD, "GET", path.toString(), ""))
+        .thenApply(this::noteShown)
         .thenApply(
             page ->
                 new BoardPage(
@@ -107,12 +109,11 @@ record CatalogQueries(Queries queries, Features features, Environment environmen
   }
 
   CompletableFuture<Matches> search(String parameter, String value, String glob) {
+    String path = "/v1/search?" + parameter + '=' + encoded(value) + "&match=" + encoded(glob);
+    // A server that is cut off answers too, with the boards that it cannot reach as unavailable.
     return queries
-        .http(
-            ANY_BOARD,
-            "GET",
-            "/v1/search?" + parameter + '=' + encoded(value) + "&match=" + encoded(glob),
-            "")
+        .getWhole(ANY_BOARD, path, found -> !found.isSettled && !found.unavailable.isEmpty())
+        .thenApply(this::noteShown)
         .thenApply(
             found ->
                 new Matches(
@@ -135,6 +136,7 @@ record CatalogQueries(Queries queries, Features features, Environment environmen
             + (",\"waitMs\":" + Math.min(waitMillis, MAX_WAIT_MILLIS) + '}');
     return queries
         .http(ANY_BOARD, "POST", "/v1/changes", body)
+        .thenApply(this::noteShown)
         .thenCompose(
             page -> {
               long leftMillis = waitMillis - NANOSECONDS.toMillis(environment.nanos() - startNanos);
@@ -146,6 +148,17 @@ record CatalogQueries(Queries queries, Features features, Environment environmen
               return CompletableFuture.completedFuture(
                   new Changes(events, page.cursor, page.behind, page.unavailable));
             });
+  }
+
+  private ServerMessage noteShown(ServerMessage page) {
+    for (ServerMessage part : page.parts) {
+      Shown shown = queries.shownOf(part.board);
+      shown.onSeq(part.seq);
+      if (part.isDeleted || part.type.equals("deleted") || part.type.equals("purged")) {
+        shown.onUnnumbered();
+      }
+    }
+    return page;
   }
 
   private static Changes.@Nullable Change changeOf(ServerMessage event) {

@@ -52,6 +52,12 @@ final class DistanceProbe implements Environment.Listener {
   public void onPartialMessage() {}
 
   @Override
+  public void onHttpAnswer(ServerMessage answer) {}
+
+  @Override
+  public void onHttpProgress(long ref) {}
+
+  @Override
   public void onClosed(String why) {
     if (!isOver) {
       end();

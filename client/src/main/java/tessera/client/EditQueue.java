@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import tessera.client.retry.SendWindow;
 
@@ -32,6 +34,10 @@ final class EditQueue {
   private final Map<String, Pipeline> pipelines = new HashMap<>();
   private final Map<String, EditSubmission> latest = new HashMap<>();
   private final Map<List<String>, SendWindow<EditSubmission>> windows = new HashMap<>();
+
+  /** The boards of each edit that has run out of patience, until they judge another. */
+  private final Set<List<String>> givenUp = new HashSet<>();
+
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private boolean starting;
 
@@ -141,6 +147,24 @@ final class EditQueue {
       toldEras.clear();
     }
     toldEras.put(board, era);
+  }
+
+  void onGivenUp(List<String> boards) {
+    if (givenUp.size() == SeenSeqs.MAX_BOARDS) {
+      givenUp.clear();
+    }
+    givenUp.add(boards);
+  }
+
+  void onJudged(List<String> boards) {
+    if (!givenUp.isEmpty()) {
+      givenUp.remove(boards);
+      boards.forEach(board -> givenUp.remove(List.of(board)));
+    }
+  }
+
+  boolean hasGivenUpOn(List<String> boards) {
+    return givenUp.contains(boards) || boards.stream().map(List::of).anyMatch(givenUp::contains);
   }
 
   long nextTicket() {

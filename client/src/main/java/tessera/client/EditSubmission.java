@@ -22,11 +22,6 @@ final class EditSubmission extends RetryingRequest {
   /** How far ahead of a server's clock the API lets {@code at} be. */
   private static final long MAX_AHEAD_MILLIS = 60_000;
 
-  /**
-   * This allows for an uplink of 8 kbit/s, or up to three times that for text that is not ASCII.
-   */
-  private static final long MAX_MILLIS_PER_CHAR = 1;
-
   /** The API lets an edit name this many earlier tries. */
   private static final int MAX_EARLIER_TRIES = 16;
 
@@ -151,6 +146,7 @@ final class EditSubmission extends RetryingRequest {
 
   /** Called once, when every earlier edit of its boards has an outcome. */
   void onTurn() {
+    beginPatienceAt(pool.environment.nanos());
     if (early == null) {
       send();
     } else {
@@ -224,6 +220,12 @@ final class EditSubmission extends RetryingRequest {
     return orderedBoards.size() == 1 && setbacks() == 0 && !edit.isRevert();
   }
 
+  /** A queue ends together if its boards are down, or each of its edits would add a patience. */
+  @Override
+  boolean hasPatience() {
+    return super.hasPatience() && !(isOlderThanPatience() && edits.hasGivenUpOn(boards()));
+  }
+
   private boolean isInDoubt() {
     return wasUnanswered || earlyDoubts > 0;
   }
@@ -231,6 +233,7 @@ final class EditSubmission extends RetryingRequest {
   void onSlotGranted(SendWindow<EditSubmission> granting) {
     window = granting;
     if (setbacks() == 0) {
+      beginPatienceAt(pool.environment.nanos());
       send();
     } else {
       onBackoffEnded();
@@ -403,6 +406,7 @@ final class EditSubmission extends RetryingRequest {
       if (answer.reason.equals("changed") && boards().contains(answer.board)) {
         edits.seen.markOf(answer.board).onChanged(edit);
       }
+      edits.onJudged(boards());
       finish(new Outcome.Rejected(answer.board, answer.seq, answer.reason, answer.message));
       return;
     }
@@ -516,6 +520,9 @@ final class EditSubmission extends RetryingRequest {
 
   @Override
   void giveUp(String reason, String message) {
+    if (!hasPatience()) {
+      edits.onGivenUp(boards());
+    }
     finish(
         isInDoubt()
             ? new Outcome.Unknown(reason + ": " + message)
@@ -532,6 +539,7 @@ final class EditSubmission extends RetryingRequest {
     }
     edits.numbering.settle(boards(), n);
     if (outcome instanceof Outcome.Confirmed confirmed) {
+      edits.onJudged(boards());
       for (String id : boards()) {
         // A board applies an attempt only in the era that it names.
         boolean showsEra =

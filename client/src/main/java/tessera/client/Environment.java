@@ -39,6 +39,9 @@ interface Environment {
      */
     void http(long ref, String method, String path, String body);
 
+    /** Stops the HTTP request with this {@code ref}, if there is one. */
+    default void cancel(long ref) {}
+
     void close();
   }
 
@@ -48,6 +51,12 @@ interface Environment {
 
     /** Part of a message has arrived, and the rest has not. */
     void onPartialMessage();
+
+    /** It says nothing of the WebSocket, which a load balancer may have given to another server. */
+    void onHttpAnswer(ServerMessage answer);
+
+    /** Some bytes of an HTTP request or of its answer have moved. */
+    void onHttpProgress(long ref);
 
     void onClosed(String why);
   }

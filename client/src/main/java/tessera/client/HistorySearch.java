@@ -78,20 +78,34 @@ final class HistorySearch {
     } else {
       String board = boards.get(next);
       await(
-          queries.read(board),
-          now -> {
-            if (now.seq() < seqsBefore[next]) {
+          queries
+              .read(board)
+              .thenApply(Event.Snapshot::seq)
+              .exceptionallyCompose(HistorySearch::endless),
+          nowSeq -> {
+            if (nowSeq < seqsBefore[next]) {
               outcome.complete(
                   new Outcome.Unknown("it expired, and " + board + " was deleted since"));
             } else {
               // In another era the edit may lie before the start.
               SeenEra present = edits.seen.markOf(board).era();
               isPastGap =
-                  eras[next] != null && present != null && !present.id.equals(eras[next].id);
-              search(board, seqsBefore[next], now.seq(), () -> searchNextBoard(boards, seqsBefore));
+                  nowSeq == Long.MAX_VALUE
+                      || (eras[next] != null
+                          && present != null
+                          && !present.id.equals(eras[next].id));
+              search(board, seqsBefore[next], nowSeq, () -> searchNextBoard(boards, seqsBefore));
             }
           });
     }
+  }
+
+  /** A deleted board tells neither its seq nor its era, but its history may still show the edit. */
+  private static CompletableFuture<Long> endless(Throwable failure) {
+    return failure.getCause() instanceof TesseraException no
+            && no.reason().equals(Queries.NO_SUCH_BOARD)
+        ? CompletableFuture.completedFuture(Long.MAX_VALUE)
+        : CompletableFuture.failedFuture(failure);
   }
 
   private void search(String board, long afterSeq, long throughSeq, Runnable onSearched) {

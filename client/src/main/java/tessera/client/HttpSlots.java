@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,11 +19,21 @@ final class HttpSlots {
 
   private final Set<Query> open = new HashSet<>(0);
   private final Map<String, ArrayDeque<Query>> waiting = new LinkedHashMap<>(0);
+
+  /** When each queue that has waiting queries last got a final answer. */
+  private final Map<String, Long> answeredNanos = new HashMap<>(0);
+
   private boolean isStarting;
 
   void await(Query query) {
     waiting.computeIfAbsent(query.queue(), unused -> new ArrayDeque<>()).add(query);
     start();
+  }
+
+  void onAnswered(Query query, long nowNanos) {
+    if (waiting.containsKey(query.queue())) {
+      answeredNanos.put(query.queue(), nowNanos);
+    }
   }
 
   /** A query that backs off gives up its slot, so a board that is down holds up no others. */
@@ -49,6 +60,7 @@ final class HttpSlots {
           }
           return queue.isEmpty() ? null : queue;
         });
+    answeredNanos.keySet().retainAll(waiting.keySet());
     overdue.forEach(other -> other.giveUp(reason, message));
     start();
   }
@@ -57,8 +69,12 @@ final class HttpSlots {
     String name = waiting.keySet().iterator().next();
     ArrayDeque<Query> queue = requireNonNull(waiting.remove(name));
     Query next = queue.remove();
+    Long answered = queue.isEmpty() ? answeredNanos.remove(name) : answeredNanos.get(name);
     if (!queue.isEmpty()) {
       waiting.put(name, queue);
+    }
+    if (answered != null && next.setbacks() == 0) {
+      next.beginPatienceAt(answered);
     }
     return next;
   }

@@ -25,7 +25,12 @@ final class PastQueries {
   }
 
   CompletableFuture<String> readCsv(String board) {
-    return get(board, "?format=csv").thenApply(answer -> answer.state);
+    return get(board, "?format=csv")
+        .thenApply(
+            answer -> {
+              queries.shownOf(board).onUnnumbered();
+              return answer.state;
+            });
   }
 
   CompletableFuture<HistoryFilter.Page> history(String board, HistoryFilter filter) {
@@ -33,6 +38,7 @@ final class PastQueries {
         .thenApply(
             page -> {
               seen.markOf(board).renew(page.nextSeq);
+              page.parts.forEach(edit -> queries.shownOf(board).onSeq(edit.seq));
               return new HistoryFilter.Page(
                   page.parts.stream().map(ServerMessage::toApplied).toList(),
                   page.nextSeq < 0 ? OptionalLong.empty() : OptionalLong.of(page.nextSeq));

@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.client.Query.Persistence;
 
 /** Sends reads, history requests and the other requests that are idempotent without an id. */
 final class Queries {
+  static final String NO_SUCH_BOARD = "no_such_board";
+
   /** Every creation depends on the directory, so they all share its queue. */
   private static final String DIRECTORY = ".directory";
 
@@ -34,28 +37,28 @@ final class Queries {
   }
 
   CompletableFuture<Event.Snapshot> read(String board) {
-    return read(board, "");
+    return readAtLeast(board, BoardRead.CURRENT);
   }
 
   CompletableFuture<ProvenSnapshot> readWithSha256(String board) {
-    return Query.ask(persistence, pool, board, reading(board, ",\"sha256\":true"))
+    return Query.ask(
+            persistence,
+            pool,
+            board,
+            new BoardRead(seen, board, BoardRead.CURRENT, ",\"sha256\":true"))
         .thenApply(
             answer -> {
               if (answer.sha256.isEmpty()) {
                 throw new TesseraException(
                     "not_possible", "the server is too old to give a SHA-256");
               }
-              return new ProvenSnapshot(handOut(snapshot(answer)), answer.sha256);
+              return new ProvenSnapshot(handOut(answer.toSnapshot()), answer.sha256);
             });
   }
 
   CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
-    if (!seen.knows(board)) {
-      return read(board);
-    }
-    SeenSeqs.Mark mark = seen.markOf(board);
-    long atLeast = Math.max(seq, mark.seq());
-    return read(board, ",\"atLeast\":" + atLeast + eraField(mark.presentEraOf(atLeast)));
+    return Query.ask(persistence, pool, board, new BoardRead(seen, board, seq, ""))
+        .thenApply(ServerMessage::toSnapshot);
   }
 
   static String eraField(String era) {
@@ -96,30 +99,20 @@ final class Queries {
   /**
    * Looks for the board's majority, and tells whether it was found. Only the majority can answer a
    * default read, or refuse one because the board is in doubt. One that has not reached that {@code
-   * seq} follows another directory than the session did, and does not count.
+   * seq} follows another directory than the session did, and does not count. It fails if the
+   * majority says that there is no such board.
    */
   CompletableFuture<Boolean> findMajority(String board, long seq) {
-    return Query.ask(Persistence.UNLESS_IN_DOUBT, pool, board, reading(board, ""))
+    Query.Question read = new BoardRead(new SeenSeqs(), board, BoardRead.CURRENT, "");
+    return Query.ask(Persistence.UNLESS_IN_DOUBT, pool, board, read)
         .handle(
-            (answer, failure) ->
-                (failure == null && answer.seq >= seq)
-                    || (failure instanceof TesseraException no
-                        && no.reason().equals(Query.IN_DOUBT)));
-  }
-
-  private CompletableFuture<Event.Snapshot> read(String board, String condition) {
-    return Query.ask(persistence, pool, board, reading(board, condition)).thenApply(this::snapshot);
-  }
-
-  private static Query.Question reading(String board, String condition) {
-    String fields =
-        ",\"timeoutMs\":"
-            + RetryingRequest.ATTEMPT_MILLIS
-            + ",\"board\":\""
-            + board
-            + '"'
-            + condition;
-    return (to, ref) -> to.send("{\"type\":\"read\",\"ref\":" + ref + fields + '}');
+            (answer, failure) -> {
+              if (failure instanceof TesseraException no && no.reason().equals(NO_SUCH_BOARD)) {
+                throw no;
+              }
+              return (failure == null && answer.seq >= seq)
+                  || (failure instanceof TesseraException no && no.reason().equals(Query.IN_DOUBT));
+            });
   }
 
   CompletableFuture<Map<String, Event.Snapshot>> readTogether(List<String> boards) {
@@ -169,7 +162,8 @@ final class Queries {
   CompletableFuture<Void> createBoard(String board, BoardSpec spec) {
     String body = spec.toJson();
     Query.Question put = (to, ref) -> to.http(ref, "PUT", "/v1/boards/" + board, body);
-    return Query.askByHttp(persistence, pool, board, DIRECTORY, put).thenAccept(created -> {});
+    return Query.askByHttp(persistence, pool, board, DIRECTORY, body.length(), put)
+        .thenAccept(created -> {});
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Without a survey, servers forward.
@@ -206,11 +200,40 @@ final class Queries {
 
   CompletableFuture<ServerMessage> http(String board, String method, String path, String body) {
     return Query.askByHttp(
-        persistence, pool, board, board, (to, ref) -> to.http(ref, method, path, body));
+        persistence,
+        pool,
+        board,
+        board,
+        body.length(),
+        (to, ref) -> to.http(ref, method, path, body));
+  }
+
+  /** Gets a path, and asks up to two more servers while the answer is only partial. */
+  CompletableFuture<ServerMessage> getWhole(
+      String board, String path, Predicate<ServerMessage> isPartial) {
+    var question =
+        new Query.Question() {
+          private int opinions;
+
+          @Override
+          public void ask(Environment.Connection connection, long ref) {
+            connection.http(ref, "GET", path, "");
+          }
+
+          @Override
+          public boolean accepts(ServerMessage answer) {
+            return !isPartial.test(answer) || ++opinions > RetryingRequest.FURTHER_OPINIONS;
+          }
+        };
+    return Query.askByHttp(persistence, pool, board, board, 0, question);
+  }
+
+  Shown shownOf(String board) {
+    return seen.markOf(board).shown;
   }
 
   private Event.Snapshot snapshot(ServerMessage message) {
-    seen.markOf(message.board).raise(message.seq, message.era);
+    seen.markOf(message.board).onState(message);
     return message.toSnapshot();
   }
 }

@@ -4,9 +4,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** An idempotent request, which can be retried freely. */
 final class Query extends RetryingRequest {
-  /** Puts the request on a connection. */
+  /** What is asked. */
   interface Question {
+    /** Puts the request on a connection. */
     void ask(Environment.Connection connection, long ref);
+
+    /** Is told each final answer, and returns false to have the question asked again. */
+    default boolean accepts(ServerMessage answer) {
+      return true;
+    }
   }
 
   /** For how long refusals and silence are retried. */
@@ -25,6 +31,7 @@ final class Query extends RetryingRequest {
   private final Persistence persistence;
   private boolean isHttp;
   private String queue = "";
+  private long uploadMillis;
 
   private Query(ConnectionPool pool, String board, Persistence persistence, Question question) {
     super(pool, board);
@@ -40,10 +47,16 @@ final class Query extends RetryingRequest {
   }
 
   static CompletableFuture<ServerMessage> askByHttp(
-      Persistence persistence, ConnectionPool pool, String board, String queue, Question question) {
+      Persistence persistence,
+      ConnectionPool pool,
+      String board,
+      String queue,
+      int bodyChars,
+      Question question) {
     var query = new Query(pool, board, persistence, question);
     query.isHttp = true;
     query.queue = queue;
+    query.uploadMillis = bodyChars * MAX_MILLIS_PER_CHAR;
     query.send();
     return query.result;
   }
@@ -64,6 +77,11 @@ final class Query extends RetryingRequest {
 
   boolean isOverdue() {
     return !shouldRetry(lastSetback());
+  }
+
+  @Override
+  public long uploadMillis() {
+    return uploadMillis;
   }
 
   void onSlotGranted() {
@@ -88,8 +106,12 @@ final class Query extends RetryingRequest {
 
   @Override
   void onOutcome(ServerLink link, ServerMessage answer) {
+    pool.httpSlots.onAnswered(this, pool.environment.nanos());
     releaseSlot();
-    if (answer.status.equals("invalid")) {
+    if (!question.accepts(answer)) {
+      pool.routes.moveOn(board, link.server(), pool.environment.nanos());
+      send();
+    } else if (answer.status.equals("invalid")) {
       giveUp(answer.reason, answer.message);
     } else {
       result.complete(answer);

@@ -10,12 +10,17 @@ abstract class RetryingRequest implements ServerLink.Call {
   /** How long a server may work on one attempt before another server is tried. */
   static final long ATTEMPT_MILLIS = 2_000;
 
+  /**
+   * This allows for an uplink of 8 kbit/s, or up to three times that for text that is not ASCII.
+   */
+  static final long MAX_MILLIS_PER_CHAR = 1;
+
   /** A balancer's server that is silent for less than this may only be collecting garbage. */
   private static final long REDIAL_MILLIS = 500;
 
   private static final int SETBACKS_BEFORE_UNPINNING = 6;
 
-  private static final int FURTHER_OPINIONS = 2;
+  static final int FURTHER_OPINIONS = 2;
 
   /** One or two servers may fail a request. Beyond that, the request may be large for its link. */
   private static final int SILENCES_BEFORE_GRACE = 3;
@@ -28,7 +33,8 @@ abstract class RetryingRequest implements ServerLink.Call {
 
   final ConnectionPool pool;
   final String board;
-  private final long startNanos;
+  private final long calledNanos;
+  private long startNanos;
   private final Backoff backoff = new Backoff();
   private ServerMessage lastSetback = NOT_CONNECTED;
 
@@ -44,7 +50,8 @@ abstract class RetryingRequest implements ServerLink.Call {
   RetryingRequest(ConnectionPool pool, String board) {
     this.pool = pool;
     this.board = board;
-    this.startNanos = pool.environment.nanos();
+    this.calledNanos = pool.environment.nanos();
+    this.startNanos = calledNanos;
   }
 
   /** Handles an answer that is neither {@code refused} nor {@code unknown}. */
@@ -235,7 +242,16 @@ abstract class RetryingRequest implements ServerLink.Call {
     backoff.reset();
   }
 
-  final boolean hasPatience() {
+  /** The time that a request has queued behind others is no sign of a fault. */
+  final void beginPatienceAt(long nanos) {
+    startNanos = nanos - calledNanos > 0 ? nanos : calledNanos;
+  }
+
+  boolean hasPatience() {
     return pool.environment.nanos() - startNanos < pool.patienceNanos;
+  }
+
+  final boolean isOlderThanPatience() {
+    return pool.environment.nanos() - calledNanos >= pool.patienceNanos;
   }
 }

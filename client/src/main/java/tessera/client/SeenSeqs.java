@@ -11,6 +11,7 @@ final class SeenSeqs {
 
   /** One board's highest seq. A watch keeps its mark, and so looks it up only once. */
   static final class Mark {
+    Shown shown = new Shown();
     private long seq;
     private @Nullable SeenEra era;
 
@@ -70,6 +71,16 @@ final class SeenSeqs {
       }
     }
 
+    /** Whether the session has shown nothing of the board. */
+    boolean isEmpty() {
+      return seq == 0 && shown.isEmpty();
+    }
+
+    void onState(ServerMessage state) {
+      raise(state.seq, state.era);
+      shown.onState(state);
+    }
+
     /** Notes a seq that has come without its era. */
     void raise(long to) {
       seq = Math.max(seq, to);
@@ -113,12 +124,13 @@ final class SeenSeqs {
       return hasJumped;
     }
 
-    /** Resets a deleted board, because another board with its name would start from 0. */
+    /** Drops the numbers of an era that was set aside, or of a board that no longer exists. */
     void forget() {
       seq = 0;
       era = null;
       reused = null;
       askedSeq = 0;
+      shown = new Shown();
     }
   }
 

@@ -1,5 +1,8 @@
 package tessera.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -101,7 +104,7 @@ public final class Session implements AutoCloseable {
   }
 
   private CompletableFuture<Outcome> submit(Edit edit, Queuing queuing) {
-    var call = new EditCall(edit, queuing);
+    var call = new EditCall(requireNonNull(edit), queuing);
     Outcome.Failed refusal = admit(call);
     if (refusal != null) {
       call.result.complete(refusal);
@@ -154,7 +157,7 @@ public final class Session implements AutoCloseable {
    */
   public CompletableFuture<Event.Snapshot> readAtLeast(String board, long seq) {
     Json.boardId(board);
-    return query(() -> queries.readAtLeast(board, seq).thenApply(queries::handOut));
+    return query(() -> queries.readAtLeast(board, Math.max(0, seq)).thenApply(queries::handOut));
   }
 
   /**
@@ -286,7 +289,7 @@ public final class Session implements AutoCloseable {
    * @param wait how long to wait if there is nothing new
    */
   public CompletableFuture<Changes> changes(Feed feed, @Nullable String cursor, Duration wait) {
-    return query(() -> catalog.changes(feed, cursor, wait.toMillis()));
+    return query(() -> catalog.changes(feed, cursor, Math.max(0, MILLISECONDS.convert(wait))));
   }
 
   /**
@@ -299,8 +302,9 @@ public final class Session implements AutoCloseable {
 
   /**
    * Streams a snapshot and then every edit, across failures, with no gap or repeat between
-   * snapshots. A session has one watch of a board: a second ends the first, as {@code replaced}. A
-   * listener that throws ends its watch too, as {@code listener_failed}.
+   * snapshots. The first is as new as {@link #readAtLeast} would give it. A session has one watch
+   * of a board: a second ends the first, as {@code replaced}. A listener that throws ends its watch
+   * too, as {@code listener_failed}.
    */
   public Watch watch(String board, Consumer<Event> listener) {
     return subscribe(board, Subscription.FROM_SNAPSHOT, "", listener);
@@ -383,10 +387,20 @@ public final class Session implements AutoCloseable {
           }
         };
     admit(
-        () -> start.get().whenComplete(done),
+        () -> started(start).whenComplete(done),
         failed ->
             result.completeExceptionally(new TesseraException(failed.reason(), failed.message())));
     return result;
+  }
+
+  /** A request is put together on the session's thread, where nobody would catch an exception. */
+  private static <T> CompletableFuture<T> started(Supplier<CompletableFuture<T>> start) {
+    try {
+      return start.get();
+    } catch (RuntimeException e) {
+      var invalid = new TesseraException("malformed", "an argument is invalid: " + e);
+      return CompletableFuture.failedFuture(invalid.initCause(e));
+    }
   }
 
   private void admit(Runnable task, Consumer<Outcome.Failed> turnedAway) {

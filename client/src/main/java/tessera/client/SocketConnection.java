@@ -17,10 +17,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A WebSocket to one server, plus HTTP for the requests that the WebSocket API does not offer. */
@@ -32,14 +30,13 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
 
   private static final int MAX_HANDSHAKE_BYTES = 8 << 10;
 
-  private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(6);
-
   private final LoopEnvironment environment;
   private final URI server;
   private final Environment.Listener listener;
   private final Consumer<ServerMessage> receiver;
   private final Runnable flusher = this::flush;
   private final Channel channel;
+  private final Map<Long, HttpExchange> exchanges = new HashMap<>(0);
 
   /** What is sent in one turn of the event loop is flushed together, at its end. */
   private boolean isFlushDue;
@@ -79,6 +76,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
   }
 
   private void addHandlers(ChannelPipeline pipeline) {
+    // TLS passes on only whole records, each of which takes seconds on a slow link.
+    pipeline.addLast(new PartialMessages());
     if (environment.transport().isSecure()) {
       pipeline.addLast(environment.transport().tlsTo(server));
     }
@@ -92,7 +91,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
             .handshakeTimeoutMillis(Integer.MAX_VALUE) // The link judges silences.
             .build();
     pipeline.addLast(
-        new PartialMessages(),
         new HttpClientCodec(),
         new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
         new WebSocketClientProtocolHandler(protocol),
@@ -128,47 +126,33 @@ final class SocketConnection extends SimpleChannelInboundHandler<TextWebSocketFr
 
   @Override
   public void http(long ref, String method, String path, String body) {
-    Transport transport = environment.transport();
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(server + path))
-            .method(method, HttpRequest.BodyPublishers.ofString(body))
-            .header("Authorization", "Bearer " + transport.currentToken())
-            .timeout(HTTP_TIMEOUT)
-            .build();
-    transport
-        .http()
-        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
-        .thenApply(SocketConnection::answerIn)
-        .exceptionally(
-            failure ->
-                ServerMessage.local("unknown", ServerLink.UNREACHABLE, server + ": " + failure))
-        .thenAccept(
+    exchanges.put(
+        ref,
+        new HttpExchange(
+            environment,
+            method,
+            URI.create(server + path),
+            body,
+            () -> listener.onHttpProgress(ref),
             answer -> {
-              answer.type = "answer";
+              exchanges.remove(ref);
               answer.ref = ref;
-              environment.loop().execute(() -> listener.onMessage(answer));
-            });
+              listener.onHttpAnswer(answer);
+            }));
   }
 
-  private static ServerMessage answerIn(HttpResponse<String> response) {
-    if (response.statusCode() == 200
-        && response.headers().firstValue("Content-Type").orElse("").startsWith("text/csv")) {
-      var table = new ServerMessage();
-      table.state = response.body();
-      return table;
+  @Override
+  public void cancel(long ref) {
+    HttpExchange exchange = exchanges.remove(ref);
+    if (exchange != null) {
+      exchange.cancel();
     }
-    var answers = new ArrayList<ServerMessage>();
-    ServerMessage.parse(response.body(), answers::add);
-    ServerMessage answer = answers.get(0);
-    boolean fromProxy = response.statusCode() >= 300 && answer.reason.isEmpty();
-    return fromProxy
-        ? ServerMessage.local(
-            "unknown", ServerLink.UNREACHABLE, "HTTP status " + response.statusCode())
-        : answer;
   }
 
   @Override
   public void close() {
+    exchanges.values().forEach(HttpExchange::cancel);
+    exchanges.clear();
     // The channel is unregistered if the process had no file descriptor for it.
     if (channel.isRegistered()) {
       channel.close();

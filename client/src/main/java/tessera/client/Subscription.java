@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 final class Subscription extends RetryingRequest implements ServerLink.Feed {
   static final long FROM_SNAPSHOT = -1;
 
-  private static final String NO_SUCH_BOARD = "no_such_board";
+  /** After so many watches have been lost before their snapshot, the link may be too slow. */
+  private static final int MAX_LOST_SNAPSHOTS = 3;
 
   /** Fewer failures than this are an ordinary failover, which the watcher is not told about. */
   private static final int SETBACKS_BEFORE_STALL = 6;
@@ -47,7 +48,18 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   /** The era of {@link #seq}. It is empty if that is not known, and null until it is sought. */
   private @Nullable String era;
 
+  /**
+   * The read that stands in for the watch's own snapshot, while that is needed. Any member would
+   * send one, however old its state is. A read also gets more time at each attempt.
+   */
+  private @Nullable BoardRead load;
+
+  private int lostSnapshots;
   private String toldPending = NO_HOLDS;
+
+  /** Whether the watcher has been given a snapshot or an edit. */
+  private boolean hasBegun;
+
   private boolean stalled;
   private boolean probing;
   private boolean ended;
@@ -112,6 +124,15 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   @Override
   public void transmit(Environment.Connection connection, long ref, long serverMillis) {
+    if (seq == FROM_SNAPSHOT
+        && load == null
+        && (!mark().isEmpty() || !seen.knows(board) || lostSnapshots >= MAX_LOST_SNAPSHOTS)) {
+      load = new BoardRead(seen, board, 0, "");
+    }
+    if (load != null) {
+      load.ask(connection, ref);
+      return;
+    }
     if (era == null && seq > 0 && !mark().eraOf(seq).isEmpty()) {
       era = mark().eraOf(seq);
     }
@@ -125,8 +146,20 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   @Override
   void onOutcome(ServerLink from, ServerMessage answer) {
-    if (answer.status.equals("invalid")) {
+    if (load != null && !load.accepts(answer)) {
+      leave();
+      send();
+    } else if (answer.status.equals("invalid")) {
+      if (answer.reason.equals(Queries.NO_SUCH_BOARD) && !answer.isDeleted) {
+        mark().forget();
+      }
       giveUp(answer.reason, answer.message);
+    } else if (load != null) {
+      load = null;
+      view = answer.view;
+      leave();
+      onSnapshot(answer);
+      send();
     } else {
       forgetSetbacks();
       turnedDownNanos = null;
@@ -171,8 +204,8 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   @Override
   void giveUp(String reason, String message) {
     if (!ended) {
-      if (reason.equals(NO_SUCH_BOARD)) {
-        mark().forget();
+      if (reason.equals(Queries.NO_SUCH_BOARD)) {
+        mark().shown.onUnnumbered();
       }
       cancel();
       offer(new Event.Ended(board, reason, message));
@@ -181,6 +214,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   @Override
   public void onLost(ServerLink from, ServerMessage why) {
+    lostSnapshots += seq == FROM_SNAPSHOT ? 1 : 0;
     onAnswer(from, why);
   }
 
@@ -191,16 +225,19 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
         if (era == null) {
           seekEra(event.seq);
         }
-        advance(event.seq, event.toApplied());
+        seq = event.seq;
+        hasBegun = true;
+        mark().raise(seq);
+        tell(event.toApplied());
       }
       case "snapshot" -> {
-        toldPending = event.pending;
-        boolean isOtherEra = era != null && !era.isEmpty() && !era.equals(event.era);
-        era = event.era;
-        if (event.seq != seq || isOtherEra) {
-          view = Math.min(view, event.view); // A restore numbers the views anew.
+        if (hasBegun || (event.seq >= mark().seq() && mark().shown.admits(event))) {
+          onSnapshot(event);
+        } else {
+          seq = FROM_SNAPSHOT;
+          leave();
+          send();
         }
-        advance(event.seq, event.toSnapshot());
       }
       case "view" -> {
         // A new server may repeat views that followed the same edit.
@@ -221,11 +258,28 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
         if (event.reason.equals("ahead")) {
           beginAfresh();
         } else {
-          giveUp(NO_SUCH_BOARD, "board " + board + " has been deleted");
+          onDeleted();
         }
       }
       default -> {} // Ignore events of a later API version.
     }
+  }
+
+  private void onSnapshot(ServerMessage state) {
+    toldPending = state.pending;
+    boolean isOtherEra = era != null && !era.isEmpty() && !era.equals(state.era);
+    era = state.era;
+    if (state.seq != seq || isOtherEra) {
+      view = Math.min(view, state.view); // A restore numbers the views anew.
+    }
+    seq = state.seq;
+    hasBegun = true;
+    mark().onState(state);
+    tell(state.toSnapshot());
+  }
+
+  private void onDeleted() {
+    giveUp(Queries.NO_SUCH_BOARD, "board " + board + " has been deleted");
   }
 
   /** What this session has seen belongs to an era that was set aside. */
@@ -236,12 +290,6 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
     leave();
     send();
     revive();
-  }
-
-  private void advance(long next, Event event) {
-    seq = next;
-    mark().raise(next, event instanceof Event.Snapshot ? requireNonNullElse(era, "") : "");
-    tell(event);
   }
 
   /** A watch that has begun without a snapshot was told no era. */
@@ -302,9 +350,15 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
     } else if (probing) {
       queries
           .findMajority(board, seq)
-          .thenAccept(
-              found -> {
-                if (found && stalled) {
+          .whenComplete(
+              (found, noSuchBoard) -> {
+                if (noSuchBoard != null) {
+                  onDeleted();
+                } else if (found && stalled) {
+                  if (load != null) {
+                    // After a restore, no member may have the seq that the session has seen.
+                    load = new BoardRead(seen, board, BoardRead.CURRENT, "");
+                  }
                   followsRoute = true;
                   leave();
                   send();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ final class ScriptedEnvironment implements Environment {
     final FakeServer server;
     final Listener listener;
     boolean stuck;
+    final List<Long> cancelled = new ArrayList<>();
     int pings;
 
     Socket(FakeServer server, Listener listener) {
@@ -89,6 +91,11 @@ final class ScriptedEnvironment implements Environment {
     }
 
     @Override
+    public void cancel(long ref) {
+      cancelled.add(ref);
+    }
+
+    @Override
     public void close() {}
 
     void answerUnlessPaused(long ref, String fields) {
@@ -104,8 +111,12 @@ final class ScriptedEnvironment implements Environment {
     }
 
     void say(String fields) {
-      ServerMessage.parse(('{' + fields + '}').replace('\'', '"'), listener::onMessage);
+      parse(fields, listener::onMessage);
     }
+  }
+
+  private static void parse(String fields, Consumer<ServerMessage> receiver) {
+    ServerMessage.parse(('{' + fields + '}').replace('\'', '"'), receiver);
   }
 
   record Request(Socket socket, String text) {
@@ -132,7 +143,9 @@ final class ScriptedEnvironment implements Environment {
     }
 
     void answer(String fields) {
-      socket.say("'type':'answer','ref':" + field("ref") + ',' + fields);
+      parse(
+          "'type':'answer','ref':" + field("ref") + ',' + fields,
+          is("http") ? socket.listener::onHttpAnswer : socket.listener::onMessage);
     }
 
     void confirm(String board, long seq) {

@@ -224,19 +224,41 @@ final class WatchesTest {
   }
 
   @Test
-  void aDeletedBoardEndsItsWatchAndWhatWasSeenOfIt() {
+  void aStalledWatchEndsIfTheMajorityHasDeletedItsBoard() {
+    accept().say("'type':'stalled','board':'east','reason':'cut off'");
+
+    world.next().answer("'status':'invalid','reason':'no_such_board','deleted':true");
+
+    assertThat(told).containsExactly("Stalled", "Ended");
+  }
+
+  @Test
+  void answersOverHttpDoNotHideThatAWatchHasFallenSilent() {
     ScriptedEnvironment.Socket socket = accept();
-    socket.say("'type':'snapshot','board':'east','seq':4");
+    socket.stuck = true;
 
-    socket.say("'type':'ended','board':'east'");
-    var unused = world.session.readAtLeast("east", 0);
-
-    assertThat(told).containsExactly("Snapshot", "Ended");
-    ScriptedEnvironment.Request request = world.next();
-    while (!request.is("read")) {
-      request = world.next();
+    for (int turn = 0; turn < 40 && world.requests.isEmpty(); turn++) {
+      var answer = new ServerMessage();
+      answer.ref = 1_000 + turn;
+      socket.listener.onHttpAnswer(answer);
+      world.pass(50);
     }
-    assertThat(request.number("atLeast")).isZero();
+
+    assertThat(world.requests).singleElement().matches(request -> request.is("watch"));
+  }
+
+  @Test
+  void aSnapshotThatKeepsGettingLostIsRead() {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      accept().listener.onClosed("reset");
+    }
+
+    ScriptedEnvironment.Request read = world.next();
+    read.answer("'board':'east','seq':4");
+
+    assertThat(read.is("read")).isTrue();
+    assertThat(world.next().number("after")).isEqualTo(4);
+    assertThat(told).containsExactly("Snapshot");
   }
 
   @Test

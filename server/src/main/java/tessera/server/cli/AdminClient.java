@@ -22,7 +22,6 @@ import tessera.server.backup.ApiUrls;
 import tessera.server.runtime.StartupException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
@@ -190,16 +189,18 @@ public final class AdminClient {
       byte[] json = in == null ? new byte[0] : in.readAllBytes();
       return new Response(
           status,
-          keepsNumbers
-              ? ExactJson.read(new String(json, UTF_8))
-              : JsonMapper.shared().readTree(json));
+          keepsNumbers ? ExactJson.read(new String(json, UTF_8)) : ExactJson.MAPPER.readTree(json));
     } catch (JacksonException e) {
       if (mayPass(status)) {
         // A proxy answers with a page of its own while the server behind it restarts.
-        return new Response(status, JsonMapper.shared().missingNode());
+        return new Response(status, ExactJson.MAPPER.missingNode());
       }
       throw new StartupException(
-          url + " does not answer as a Tessera server does (HTTP status " + status + ")");
+          url
+              + " does not answer as a Tessera server does (HTTP status "
+              + status
+              + "): "
+              + e.getOriginalMessage());
     }
   }
 }

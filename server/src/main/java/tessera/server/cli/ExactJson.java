@@ -3,7 +3,9 @@ package tessera.server.cli;
 import java.math.BigDecimal;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -16,15 +18,26 @@ import tools.jackson.databind.util.RawValue;
  * that is given twice is an error.
  */
 final class ExactJson {
+  /** It has no limit that a board's state may exceed, and no table in which names could collide. */
+  static final JsonMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .maxNumberLength(Integer.MAX_VALUE)
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .build())
+                  .build())
+          .build();
+
   private ExactJson() {}
 
   static JsonNode read(String json) {
     JsonNode checked =
-        JsonMapper.shared()
-            .reader()
-            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .readTree(json);
-    try (JsonParser parser = JsonMapper.shared().createParser(json)) {
+        MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readTree(json);
+    try (JsonParser parser = MAPPER.createParser(json)) {
       return parser.nextToken() == null ? checked : valueAt(parser);
     }
   }

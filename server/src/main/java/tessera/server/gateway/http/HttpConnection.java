@@ -326,7 +326,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
     unanswered = null;
     origins.share(request.head, response);
-    if ((leaving || stamper.hasRefused()) && waiting.isEmpty()) {
+    boolean asksToClose = !HttpUtil.isKeepAlive(response) && arriving == null;
+    response.headers().remove(CONNECTION);
+    if ((leaving || stamper.hasRefused() || asksToClose) && waiting.isEmpty()) {
       // The client's next connection may be balanced to another server, and will hold no stale
       // bytes.
       request.keepAlive = false;

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.function.Consumer;
 import tessera.api.Answer;
@@ -28,7 +29,18 @@ public final class HttpResponses {
   public static FullHttpResponse of(Reply reply) {
     long estimate = ResponseJson.bytes(reply.answer());
     int capacity = Math.toIntExact(estimate + estimate / 64 + SLACK_BYTES);
-    return json(ResponseJson.status(reply.answer()), capacity, it -> ResponseJson.reply(it, reply));
+    FullHttpResponse response =
+        json(ResponseJson.status(reply.answer()), capacity, it -> ResponseJson.reply(it, reply));
+    HttpUtil.setKeepAlive(response, !mayBeCutOff(reply.answer()));
+    return response;
+  }
+
+  /** Behind a load balancer, only a new connection can lead the client to another server. */
+  private static boolean mayBeCutOff(Answer answer) {
+    return answer instanceof Answer.Unknown
+        || (answer instanceof Answer.Refused no
+            && (no.reason() == Answer.Refused.Reason.NO_MAJORITY
+                || no.reason() == Answer.Refused.Reason.CATCHING_UP));
   }
 
   static FullHttpResponse of(RequestDeniedException denial) {

@@ -1,0 +1,122 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.client.ScriptedEnvironment.Request;
+
+/** A member that lags cannot take back what a session has confirmed or shown. */
+final class NeverOlderTest {
+  private static final String FEATURES = "'features':['past','undelete','listing']";
+  private static final String DRAFT =
+      "'board':'east','seq':4,'app':'json','labels':{'stage':'draft'}";
+  private static final String FINAL =
+      "'board':'east','seq':4,'app':'json','labels':{'stage':'final'}";
+  private static final String DELETED =
+      "'status':'invalid','reason':'no_such_board','deleted':true";
+
+  private final ScriptedEnvironment world = new ScriptedEnvironment();
+  private final Session session = world.session;
+
+  @Test
+  void aWatchBeginsWithTheSessionsConfirmedEdits() {
+    var unused = session.edit(Edit.on("east", "[]"));
+    world.next().confirm("east", 7);
+    var events = new ArrayList<Event>();
+
+    session.watch("east", events::add);
+    Request read = world.next();
+    read.answer("'board':'east','seq':8");
+    Request watch = world.next();
+
+    assertThat(read.number("atLeast")).isEqualTo(7);
+    assertThat(watch.is("watch")).isTrue();
+    assertThat(watch.number("after")).isEqualTo(8);
+    assertThat(events).singleElement().isInstanceOf(Event.Snapshot.class);
+  }
+
+  @Test
+  void aResumedWatchDoesNotBeginWithAnOlderSnapshotEither() {
+    var unused = session.edit(Edit.on("east", "[]"));
+    world.next().confirm("east", 7);
+    var events = new ArrayList<Event>();
+    session.watch("east", 1, events::add);
+    Request watch = world.next();
+    watch.answer("'status':'ok'");
+
+    watch.socket().say("'type':'snapshot','board':'east','seq':6");
+
+    assertThat(events).isEmpty();
+    assertThat(world.next().number("atLeast")).isEqualTo(7);
+  }
+
+  @Test
+  void whatWasSeenOfABoardOutlastsItsDeletion() {
+    session.watch("east", event -> {});
+    Request watch = world.next();
+    watch.answer("'status':'ok'");
+    watch.socket().say("'type':'snapshot','board':'east','seq':4");
+    watch.socket().say("'type':'ended','board':'east'");
+
+    assertThat(nextRead("'board':'east','seq':4").text()).doesNotContain("atLeast");
+    assertThat(nextRead("'board':'east','seq':4").number("atLeast")).isEqualTo(4);
+  }
+
+  @Test
+  void onlyTheMajorityIsAskedAfterAChangeThatHasNoSeq() {
+    serve(session.label("east", Map.of("stage", "final")), FEATURES);
+    assertThat(nextRead(FINAL).text()).doesNotContain("atLeast");
+    assertThat(nextRead(FINAL).text()).contains("atLeast");
+
+    serve(session.delete("east"), FEATURES);
+    assertThat(nextRead(DELETED).text()).doesNotContain("atLeast");
+    assertThat(nextRead(DELETED).text()).doesNotContain("atLeast");
+  }
+
+  @Test
+  void aMemberWithOtherLabelsOrAnOldDeletionIsNotBelieved() {
+    serve(session.read("east"), FINAL);
+
+    assertThat(readBeside(DRAFT, FINAL).labels()).containsEntry("stage", "final");
+    assertThat(readBeside(DELETED, FINAL).seq()).isEqualTo(4);
+  }
+
+  @Test
+  void aReadHasWhatTheFeedAndASearchHaveShown() {
+    serve(
+        session.changes(Feed.of("*"), null, Duration.ZERO),
+        "'events':[{'type':'edit','board':'east','seq':5}]");
+    assertThat(readBeside(DRAFT, "'board':'east','seq':5").seq()).isEqualTo(5);
+
+    serve(session.search("Aurora", "*"), "'matches':[{'board':'east','seq':9}]");
+    assertThat(readBeside("'board':'east','seq':8", "'board':'east','seq':9").seq()).isEqualTo(9);
+  }
+
+  private Event.Snapshot readBeside(String ofLaggard, String ofMajority) {
+    var read = session.readAtLeast("east", 0);
+    while (!read.isDone()) {
+      Request request = world.next();
+      request.answer(request.text().contains("atLeast") ? ofLaggard : ofMajority);
+    }
+    return read.join();
+  }
+
+  private Request nextRead(String answer) {
+    var read = session.readAtLeast("east", 0);
+    Request request = world.next();
+    request.answer(answer);
+    assertThat(read).isDone();
+    return request;
+  }
+
+  private void serve(CompletableFuture<?> result, String answer) {
+    while (!result.isDone()) {
+      world.next().answer(answer);
+    }
+    assertThat(result).isCompleted();
+  }
+}
