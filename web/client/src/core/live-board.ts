@@ -94,8 +94,10 @@ export class LiveBoard<State, Op> implements FeedOwner {
   noteEraOf(ops: readonly Op[]): void {
     const { era } = this.replica;
     if (era === undefined || !this.#outbox.marks.hasReused(this.#id)) return;
-    const state = this.replica.rebased().shown.state();
-    for (const op of ops) if (this.model.isMadeFrom?.(op, state)) noteEra(op, era);
+    // A pending edit may cover an object that the user has just seen.
+    const states = [this.replica.rebased().shown.state(), this.replica.agreed.state()];
+    for (const op of ops)
+      if (states.some((state) => this.model.isMadeFrom?.(op, state))) noteEra(op, era);
   }
 
   onLocalChange(edit: LocalEdit): void {
