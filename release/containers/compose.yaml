@@ -14,7 +14,7 @@ x-server: &server
   cpus: 2
   ulimits: {nofile: 131072}
   restart: unless-stopped
-  stop_grace_period: 40s
+  stop_grace_period: 70s
   healthcheck:
     test: [CMD, bash, -c, "exec 3<>/dev/tcp/127.0.0.1/7400 && printf 'GET /readyz HTTP/1.0\\r\\n\\r\\n' >&3 && grep -q '^HTTP/1.1 200' <&3"]
     interval: 5s

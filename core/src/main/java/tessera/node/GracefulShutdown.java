@@ -4,27 +4,32 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Siblings;
+import tessera.group.GroupNode;
 import tessera.group.api.ShutdownImpact;
 import tessera.group.replica.ReplicaManager;
-import tessera.liveness.FailureDetector;
 import tessera.runtime.Clock;
 
 /**
  * Stops a server with little disruption. The server permanently declares itself slow, so its
  * ordering tokens and its clients' edits move elsewhere. It stops once it is only a follower that
- * no group needs, and has left its proofs with the groups that cannot spare it. To the other
- * servers the stop is an ordinary crash, and no guarantee depends on this class.
+ * no group needs, and has left its proofs with the groups that cannot spare it. Last, it seals its
+ * logs. To the other servers the stop is an ordinary crash, and no guarantee depends on this class.
  */
 public final class GracefulShutdown {
   public static final long PATIENCE_NANOS = SECONDS.toNanos(20);
 
+  private static final long SEAL_PATIENCE_NANOS = SECONDS.toNanos(10);
+
+  /** How long {@link #finish} may take, for the handover, the proofs and the seal. */
+  public static final long LONGEST_NANOS = 2 * PATIENCE_NANOS + SEAL_PATIENCE_NANOS;
+
   private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
-  private static final long RECEIPT_POLL_NANOS = MILLISECONDS.toNanos(20);
-  private static final long RECEIPT_PATIENCE_NANOS = MILLISECONDS.toNanos(800);
+  private static final long SYNC_POLL_NANOS = MILLISECONDS.toNanos(5);
 
   /** The default timeout of an edit. Waiting for longer would help no client that uses it. */
   private static final long EDIT_PATIENCE_NANOS = SECONDS.toNanos(5);
@@ -42,30 +47,23 @@ public final class GracefulShutdown {
   }
 
   private final Siblings<GracefulShutdown> lanes;
-  private final FailureDetector liveness;
+  private final GroupNode stack;
   private final ReplicaManager groups;
   private final BooleanSupplier hasMultiBoardEdits;
-  private final BooleanSupplier isRewritingLog;
   private final Clock clock;
 
   GracefulShutdown(
-      Siblings<GracefulShutdown> lanes,
-      FailureDetector liveness,
-      ReplicaManager groups,
-      BooleanSupplier hasMultiBoardEdits,
-      BooleanSupplier isRewritingLog,
-      Clock clock) {
+      Siblings<GracefulShutdown> lanes, GroupNode stack, BooleanSupplier hasMultiBoardEdits) {
     this.lanes = lanes;
-    this.liveness = liveness;
-    this.groups = groups;
+    this.stack = stack;
+    this.groups = stack.groups();
     this.hasMultiBoardEdits = hasMultiBoardEdits;
-    this.isRewritingLog = isRewritingLog;
-    this.clock = clock;
+    this.clock = stack.clock();
   }
 
   /** Starts the handover. The server continues to vote and to answer requests. */
   public void begin() {
-    lanes.tellAll(lane -> lane.liveness.leave());
+    lanes.tellAll(lane -> lane.stack.liveness().leave());
   }
 
   /**
@@ -87,7 +85,7 @@ public final class GracefulShutdown {
         groups.count(ShutdownImpact.PASSING),
         groups.count(ShutdownImpact.LASTING),
         groups.count(ShutdownImpact.NONE),
-        isRewritingLog.getAsBoolean(),
+        stack.log().isRewriting(),
         hasMultiBoardEdits.getAsBoolean());
   }
 
@@ -104,17 +102,33 @@ public final class GracefulShutdown {
     } else {
       LOG.warn("Stopping, though {} boards lack a majority or a sequencer elsewhere", dependent);
     }
-    awaitReceipts(clock.nanos() + RECEIPT_PATIENCE_NANOS, stop);
+    await(
+        lane -> lane.groups.prepareToStop(),
+        clock.nanos() + PATIENCE_NANOS,
+        "Stopping without having left all proofs of this disk: after a reboot, boards may wait",
+        () -> seal(stop));
   }
 
-  private void awaitReceipts(long deadlineNanos, Runnable stop) {
+  private void seal(Runnable stop) {
+    await(
+        lane -> lane.stack.seal(),
+        clock.nanos() + SEAL_PATIENCE_NANOS,
+        "Stopping without having sealed the log, since the disk is stalled or full",
+        stop);
+  }
+
+  private void await(
+      Predicate<GracefulShutdown> step, long deadlineNanos, String warning, Runnable then) {
     lanes.readAll(
-        lane -> lane.groups.prepareToStop(),
-        arePrepared -> {
-          if (!arePrepared.contains(false) || clock.nanos() >= deadlineNanos) {
-            stop.run();
+        step::test,
+        areDone -> {
+          if (!areDone.contains(false)) {
+            then.run();
+          } else if (clock.nanos() >= deadlineNanos) {
+            LOG.warn(warning);
+            then.run();
           } else {
-            clock.timer(() -> awaitReceipts(deadlineNanos, stop)).setAfter(RECEIPT_POLL_NANOS);
+            clock.timer(() -> await(step, deadlineNanos, warning, then)).setAfter(SYNC_POLL_NANOS);
           }
         });
   }

@@ -187,11 +187,8 @@ public final class Lane {
     this.gracefulShutdown =
         new GracefulShutdown(
             siblings.map(Lane::gracefulShutdown),
-            stack.liveness(),
-            stack.groups(),
-            directoryStack.router::hasMultiBoardEditsUnderWay,
-            stack.log()::isRewriting,
-            stack.clock());
+            stack,
+            directoryStack.router::hasMultiBoardEditsUnderWay);
     Metrics metrics = stack.metrics();
     metrics.gauge(
         "ready",

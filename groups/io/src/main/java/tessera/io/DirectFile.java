@@ -23,16 +23,43 @@ final class DirectFile implements SectorReader.Source, Closeable {
       Pattern.compile(
           "(?i)invalid argument|not supported|unsupported|not implemented|DirectIO|block size");
 
-  private final ByteBuffer chunk =
-      ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);
+  /** Only a collection frees such a buffer, so all reads of single sectors take turns with one. */
+  private static final class Shared {
+    static final ByteBuffer CHUNK = newChunk();
+  }
+
+  private final ByteBuffer chunk;
   private final FileChannel channel;
 
   DirectFile(Path path) throws IOException {
+    this(path, newChunk());
+  }
+
+  private DirectFile(Path path, ByteBuffer chunk) throws IOException {
+    this.chunk = chunk;
     try {
       this.channel = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT);
     } catch (UnsupportedOperationException e) {
       throw new IOException(e);
     }
+  }
+
+  private static ByteBuffer newChunk() {
+    return ByteBuffer.allocateDirect(2 * CHUNK_BYTES).alignedSlice(CHUNK_BYTES);
+  }
+
+  /** Reads from any position, at most to the end of its sector, and returns how many bytes. */
+  static int readSector(Path path, ByteBuffer target, long position) throws IOException {
+    int skipped = (int) (position % Disk.SECTOR_BYTES);
+    var sector = ByteBuffer.allocate(Disk.SECTOR_BYTES);
+    synchronized (Shared.CHUNK) {
+      try (var file = new DirectFile(path, Shared.CHUNK)) {
+        file.read(sector, position - skipped);
+      }
+    }
+    int count = Math.max(0, Math.min(sector.position() - skipped, target.remaining()));
+    target.put(sector.array(), skipped, count);
+    return count;
   }
 
   /** Returns whether the device fails to give this sector, and false if it cannot be asked. */
@@ -46,8 +73,8 @@ final class DirectFile implements SectorReader.Source, Closeable {
   }
 
   private static Optional<IOException> errorAt(Path path, int sector) {
-    try (var file = new DirectFile(path)) {
-      file.read(ByteBuffer.allocate(Disk.SECTOR_BYTES), sector);
+    try {
+      readSector(path, ByteBuffer.allocate(Disk.SECTOR_BYTES), sector);
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of(e);

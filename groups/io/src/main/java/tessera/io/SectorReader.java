@@ -24,10 +24,11 @@ import org.slf4j.LoggerFactory;
  * the same error. But a bad sector is one server's loss, which its peers repair, while shared
  * storage fails on all of them together and loses nothing.
  *
- * <p>A sector counts as bad only if it fails every try for ten seconds, although the device gives
- * another sector of its file past the page cache. A large area must stay the same for over a
- * minute. Any other failure is thrown after ten seconds. Even a bad sector may recover, which
- * {@link tessera.runtime.LogImages} allows for. Any thread may read.
+ * <p>The page cache fails at up to hundreds of sectors for one bad one, so a failed read is
+ * repeated past it. A sector counts as bad only if it fails every try for ten seconds, although the
+ * device gives another sector of its file past the page cache. A large area must stay the same for
+ * over a minute. Any other failure is thrown after ten seconds. Even a bad sector may recover,
+ * which {@link tessera.runtime.LogImages} allows for. Any thread may read.
  */
 final class SectorReader {
   private static final Logger LOG = LoggerFactory.getLogger(SectorReader.class);
@@ -48,6 +49,11 @@ final class SectorReader {
   interface Source {
     /** Works like {@link FileChannel#read(ByteBuffer, long)}. */
     int read(ByteBuffer target, long position) throws IOException;
+
+    /** Works like {@link #read}, and asks the device itself. */
+    default int readPastCache(Path path, ByteBuffer target, long position) throws IOException {
+      return DirectFile.readSector(path, target, position);
+    }
 
     /** Returns whether the device fails at a sector that the page cache may have. */
     default boolean failsPastCache(Path path, int sector) {
@@ -136,7 +142,7 @@ final class SectorReader {
     try {
       for (int done = 0, count = 0; count >= 0 && done < length; done += count) {
         var chunk = ByteBuffer.wrap(bytes, done, Math.min(CHUNK_BYTES, length - done));
-        count = file.read(chunk, (long) offset + done);
+        count = readAnyWay(chunk, (long) offset + done);
       }
     } catch (ClosedChannelException e) {
       throw e;
@@ -147,6 +153,25 @@ final class SectorReader {
       bad.removeIf(sector -> sector + SECTOR_BYTES > offset && sector < offset + length);
     }
     return bytes;
+  }
+
+  private int readAnyWay(ByteBuffer target, long position) throws IOException {
+    int start = target.position();
+    try {
+      return file.read(target, position);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException cached) {
+      try {
+        int count = file.readPastCache(path, target.position(start), position);
+        if (count > 0) {
+          return count;
+        }
+      } catch (IOException direct) {
+        cached.addSuppressed(direct);
+      }
+      throw cached;
+    }
   }
 
   /** Returns the offsets of the sectors for which a read has given zeros, in ascending order. */

@@ -1,5 +1,7 @@
 package tessera.io;
 
+import static tessera.runtime.Disk.SECTOR_BYTES;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -14,6 +16,9 @@ final class FailingDevice {
   volatile boolean isDown;
 
   volatile boolean hasDirectReads = true;
+
+  /** How much the page cache reads at once, all of which fails if one sector does. */
+  volatile int folioBytes = 1;
 
   void failAll() {
     fail(0, Long.MAX_VALUE);
@@ -45,10 +50,21 @@ final class FailingDevice {
     return new SectorReader.Source() {
       @Override
       public int read(ByteBuffer target, long position) throws IOException {
-        if (fails(position, target.remaining())) {
+        int before = (int) (position % folioBytes);
+        int length = before + target.remaining();
+        if (fails(position - before, length + Math.floorMod(-length, folioBytes))) {
           throw new IOException("Input/output error");
         }
         return file.read(target, position);
+      }
+
+      @Override
+      public int readPastCache(Path path, ByteBuffer target, long position) throws IOException {
+        int length = Math.min(target.remaining(), SECTOR_BYTES - (int) (position % SECTOR_BYTES));
+        if (isDown || !hasDirectReads || fails(position, length)) {
+          throw new IOException("Input/output error");
+        }
+        return file.read(target.slice(target.position(), length), position);
       }
 
       @Override

@@ -11,6 +11,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.testing.BrokenPromise;
 
@@ -21,8 +23,10 @@ final class SectorReaderTest {
   private final FailingDevice device = new FailingDevice();
   private final SectorReader reader = readerOf(device.reading(SectorReaderTest::readOnes));
 
-  @Test
-  void onlyTheUnreadableSectorIsLost() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {SECTOR_BYTES, 64 << 10, 2 << 20})
+  void onlyTheUnreadableSectorIsLost(int folioBytes) throws IOException {
+    device.folioBytes = folioBytes;
     device.fail(BAD, BAD + SECTOR_BYTES);
 
     byte[] bytes = reader.read(7, 1 << 20);

@@ -46,6 +46,7 @@ public final class GroupNode {
   private final FailureDetector liveness;
   private final ReplicaManager groups;
   private boolean stopped;
+  private boolean isSealed;
 
   /**
    * Recovers the log, as a new incarnation. The replicas start at {@link ReplicaManager#start}.
@@ -105,7 +106,7 @@ public final class GroupNode {
 
   /** See {@link DatagramLinks#onDatagram(Supplier, byte[], int)}. */
   public void onDatagram(Supplier<Address> from, byte[] buffer, int length) {
-    if (!stopped) {
+    if (!stopped && !isSealed) {
       links.onDatagram(from, buffer, length);
     }
   }
@@ -172,6 +173,15 @@ public final class GroupNode {
       identity.save(); // Only a batch records the format, and an idle server writes none.
     }
     return format.number() == newest;
+  }
+
+  /**
+   * Hears no peer any more, and {@linkplain SegmentedLog#seal seals the log}. Call this repeatedly,
+   * and end the process once it returns true.
+   */
+  public boolean seal() {
+    isSealed = true;
+    return log.seal();
   }
 
   /** Stops the node for good, because of a condition that only an operator can put right. */

@@ -74,7 +74,12 @@ final class FrontFeed {
   }
 
   private boolean needsNothing() {
-    return syncedBatch >= lastNaming + PROVING_BATCHES;
+    return syncedBatch >= lastBatchToLetGo();
+  }
+
+  /** Returns the batch after which the log needs only its segments, if no more name a write. */
+  long lastBatchToLetGo() {
+    return lastNaming + PROVING_BATCHES;
   }
 
   /** Returns the write that a new batch with changes names, if any. */

@@ -95,7 +95,7 @@ public final class FrontLog {
     this.writer = writer;
     int unit = files.writeUnitBytes();
     this.fileBytes = Math.max(4, settings.segmentBytes() / FILES / unit) * unit;
-    this.maxWriteBytes = Math.min(MAX_WRITE_BYTES, fileBytes / unit / 4 * unit);
+    this.maxWriteBytes = maxWriteBytes(fileBytes, unit);
     this.starts = new long[FILES * (fileBytes / unit + 1)];
     this.firstSerial = random.nextLong(1, Long.MAX_VALUE / 2);
     this.nextSerial = firstSerial;
@@ -205,6 +205,16 @@ public final class FrontLog {
     long end = ends[fileOf(nextSerial)];
     int left = fileBytes - (int) (end % fileBytes);
     return left < maxWriteBytes ? end + left : end;
+  }
+
+  private static int maxWriteBytes(int fileBytes, int unit) {
+    return Math.min(MAX_WRITE_BYTES, fileBytes / unit / 4 * unit);
+  }
+
+  /** Tells recovery where {@link #startOfNext} was, after a write that ends at this offset. */
+  static int startAfter(int end, int fileBytes, int unit) {
+    int start = end + Math.floorMod(-end, unit);
+    return fileBytes - start < maxWriteBytes(fileBytes, unit) ? 0 : start;
   }
 
   private static int fileOf(long serial) {

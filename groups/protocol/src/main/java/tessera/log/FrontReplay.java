@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import tessera.base.Build;
 import tessera.runtime.Disk;
 import tessera.runtime.Front;
@@ -19,7 +20,8 @@ import tessera.runtime.Front;
  *
  * <p>That batch names a write, and the writes from there on must be there without a gap. They take
  * turns in two files, so a file that is blank, missing or older leaves one. As in the segments,
- * only the very last write can be destroyed unnoticed, and only if the power was lost too.
+ * only the very last write can be destroyed unnoticed, and only if the power was lost too. Bad
+ * sectors matter only where a write is needed, or where a later one may lie.
  */
 final class FrontReplay {
   /** A process makes fewer writes, and the serial numbers of two processes lie further apart. */
@@ -33,7 +35,7 @@ final class FrontReplay {
   private final List<ScannedBatch> batches = new ArrayList<>();
   private boolean isLossProven;
   private boolean hasBadSectors;
-  private boolean isOld;
+  private boolean mayHideWrite;
 
   /** Returns the replay for a log that needs nothing from the front log. */
   static FrontReplay empty() {
@@ -55,7 +57,9 @@ final class FrontReplay {
       replay.isLossProven =
           !replay.assemble(files, named, log, end) || !replay.parse(log, end, serial, reader);
       replay.hasBadSectors =
-          files.segments().stream().anyMatch(file -> !files.unreadableSectors(file).isEmpty());
+          replay.isLossProven
+              ? files.segments().stream().anyMatch(it -> !files.unreadableSectors(it).isEmpty())
+              : replay.mayHideWrite;
     }
     return replay;
   }
@@ -75,9 +79,37 @@ final class FrontReplay {
       FrontPiece.assemble(body.get(), log.salt(), at -> segmentOf(at, end, log.segmentBytes()));
     }
     long marked = files.bootMark().batch();
-    isOld = marked >= next && marked - next < PROCESS_WRITES;
+    if (marked >= next && marked - next < PROCESS_WRITES) {
+      return false;
+    }
+    // The mark moves before a write is acknowledged, so nothing after it is needed.
+    mayHideWrite =
+        (marked < named || marked >= next)
+            && (mayBeUnreadable(files, writes, next) || mayBeUnreadable(files, writes, next + 1));
     // The named write and its successor were both synced, and lie in different files.
     return next >= named + FrontLog.FILES && writes.higherKey(next) == null;
+  }
+
+  /** Returns whether a bad sector lies within this write, or at a place where it may begin. */
+  private static boolean mayBeUnreadable(Disk files, Map<Long, FrontWrite> writes, long serial) {
+    FrontWrite found = writes.get(serial);
+    if (found != null) {
+      return files.unreadableSectors(found.file()).stream()
+          .anyMatch(sector -> sector >= found.offset() && sector < found.end());
+    }
+    FrontWrite before = writes.get(serial - FrontLog.FILES);
+    if (before == null) {
+      return true;
+    }
+    // The process that wrote them may have had another write unit, which divides their offsets.
+    int offsets = writes.values().stream().mapToInt(FrontWrite::offset).reduce(0, (a, b) -> a | b);
+    int size = files.sizeOf(before.file());
+    return IntStream.iterate(
+            files.sectorBytes(),
+            unit -> unit <= Disk.MAX_WRITE_UNIT_BYTES && offsets % unit == 0,
+            unit -> 2 * unit)
+        .map(unit -> FrontLog.startAfter(before.end(), size, unit))
+        .anyMatch(files.unreadableSectors(before.file())::contains);
   }
 
   private static NavigableMap<Long, FrontWrite> writesFrom(Disk files, long named) {
@@ -125,17 +157,17 @@ final class FrontReplay {
 
   /** Returns whether something is missing that was synced. */
   boolean isLossProven() {
-    return isLossProven || (isOld && hasBadSectors);
-  }
-
-  /** Returns whether this machine remembers a later write than the files have. */
-  boolean isOld() {
-    return isOld;
+    return isLossProven;
   }
 
   /** Returns whether a last write may be hidden, and a later start may find more. */
   boolean hasBadSectors() {
     return hasBadSectors;
+  }
+
+  /** Returns whether the first batch is here as it was closed, with this end if that is known. */
+  boolean hasAllOfFirst(long end) {
+    return batches.size() > 1 || (batches.size() == 1 && batches.get(0).end() == end);
   }
 
   List<ScannedBatch> batches() {

@@ -46,6 +46,10 @@ record FrontWrite(long serial, long file, int offset, int bodyBytes, int bodyChe
         : Optional.empty();
   }
 
+  int end() {
+    return offset + HEADER_BYTES + bodyBytes;
+  }
+
   /** Returns the body, unless it is torn or damaged. */
   Optional<ByteBuffer> readBody(Disk files) {
     byte[] body = files.readNow(file, offset + HEADER_BYTES, bodyBytes);

@@ -302,6 +302,11 @@ final class LogScanner {
       // Only a loss of power can have torn them, and that also takes the boot mark.
       lastSynced = Math.max(lastSynced, disk.bootMark().batch() > 0 ? disk.bootMark().batch() : -1);
     }
+    if (front.isPresent()) {
+      replay =
+          FrontReplay.read(
+              front.get(), frontWriteOf(last), header, syncedThrough, foundSerial, reader);
+    }
     boolean isLossProven = lastSynced > judgedSerial;
     boolean mayHidePair =
         !isLastWriteGivenUp
@@ -326,18 +331,13 @@ final class LogScanner {
         && (!last.isWhole() || mayHaveBatchFrom(position, header.segmentBytes()))) {
       WriteMarks.Listed listed =
           marks.listingOf(judgedSerial + 1, unreadableTail, disk.writeUnitBytes()).orElse(null);
-      if (reportLastWriteLost(listed)) {
+      if (!replay.hasAllOfFirst(endOf(last, listed)) && reportLastWriteLost(listed)) {
         // The image must keep this segment's marks, and so the log leaves the segment.
         position =
             LogOffset.of(
                 Math.max(segmentAfter(unreadableTail), LogOffset.segment(position) + 1), 0);
         endOfPrevious = listed == null ? syncedThrough : listed.end();
       }
-    }
-    if (front.isPresent()) {
-      replay =
-          FrontReplay.read(
-              front.get(), frontWriteOf(last), header, syncedThrough, foundSerial, reader);
     }
     boolean isEndLost = judgedSerial > foundSerial;
     if (isFrontLost(isEndLost)) {
@@ -361,6 +361,11 @@ final class LogScanner {
     }
     spoiledAhead.addAll(unreadableFrom(resumedAt, header.segmentBytes()));
     return tail(header.salt(), header.segmentBytes(), position, endOfPrevious);
+  }
+
+  /** Returns where the unreadable last batch ends, if its mark or its header says so. */
+  private static long endOf(ScannedBatch last, WriteMarks.@Nullable Listed listed) {
+    return listed != null ? listed.end() : last.isWhole() ? LogOffset.NONE : last.end();
   }
 
   /** Returns the write of the front log that the last synced batch names, if any. */

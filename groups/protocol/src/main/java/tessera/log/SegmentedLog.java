@@ -12,6 +12,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import tessera.base.ActiveFormat;
 import tessera.base.Build;
 import tessera.base.Metrics;
@@ -44,6 +45,7 @@ public final class SegmentedLog implements Log {
   private final SegmentReclaimer reclaimer;
   private final LedgerRewriter rewriter;
   private LongConsumer batchListener = batch -> {};
+  private @Nullable Runnable beforeFirstWrite;
   private IntSupplier format;
   private boolean isHeldBack;
   private boolean isStuck;
@@ -53,7 +55,6 @@ public final class SegmentedLog implements Log {
 
   private long flawsEnd;
   private boolean hasBadFront;
-  private boolean hasOldFront;
 
   private SegmentedLog(
       Disk disk, LogTail tail, int lastFormat, LogSettings settings, Clock clock, Metrics metrics) {
@@ -156,7 +157,6 @@ public final class SegmentedLog implements Log {
     }
     log.flawsEnd = scanner.flawsEnd();
     log.hasBadFront = scanner.frontReplay().hasBadSectors();
-    log.hasOldFront = scanner.frontReplay().isOld();
     log.start(recovered);
     return log;
   }
@@ -229,11 +229,6 @@ public final class SegmentedLog implements Log {
     return hasBadFront;
   }
 
-  /** Returns whether its recovery needed the front log, and found an old copy. */
-  boolean hasOldFront() {
-    return hasOldFront;
-  }
-
   long salt() {
     return salt;
   }
@@ -272,13 +267,25 @@ public final class SegmentedLog implements Log {
     return writer.syncedSerial();
   }
 
-  /** Sets the listener that hears of each synced batch before anyone else does. */
+  /** Returns the serial number of the batch with the latest change. */
+  long changedBatch() {
+    return writer.changedSerial();
+  }
+
+  /** Sets the listener that hears of each synced batch with changes, before anyone else does. */
   void onBatchSynced(LongConsumer listener) {
     batchListener = listener;
   }
 
-  private void onSynced() {
-    batchListener.accept(syncedBatch());
+  /** Sets what the first flush begins with. All that a start has to log has been logged by then. */
+  void beforeFirstWrite(Runnable action) {
+    beforeFirstWrite = action;
+  }
+
+  private void onSynced(BatchHeader batch) {
+    if (batch.framesBytes() > 0) {
+      batchListener.accept(batch.serial());
+    }
     wakeReclaimer();
   }
 
@@ -382,6 +389,10 @@ public final class SegmentedLog implements Log {
 
   /** Runs the callbacks that are due, and starts a write if one is needed and none is in flight. */
   public void flush() {
+    if (beforeFirstWrite != null) {
+      beforeFirstWrite.run();
+      beforeFirstWrite = null;
+    }
     reader.flush();
     writer.flush();
     segments.flush();
@@ -411,6 +422,15 @@ public final class SegmentedLog implements Log {
   public long pendingForNanos() {
     long forDiskNanos = Math.max(writer.pendingForNanos(), segments.outrunForNanos());
     return Math.max(forDiskNanos, rewriter.runningForNanos());
+  }
+
+  /**
+   * Prepares the end of the process. No sync is reported any more, and all that was reported comes
+   * to lie in the segments, before a later batch. So the next start needs no front log, and takes
+   * no damage to it for a torn write. Call this until it returns true.
+   */
+  public boolean seal() {
+    return writer.seal();
   }
 
   /** Returns whether some of the log's content is in memory only, because the disk has lost it. */

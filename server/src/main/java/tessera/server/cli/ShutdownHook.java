@@ -20,7 +20,7 @@ final class ShutdownHook implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("Server");
 
   /** A protocol thread that is stuck must not keep the process alive. */
-  private static final long PATIENCE_NANOS = GracefulShutdown.PATIENCE_NANOS + SECONDS.toNanos(1);
+  private static final long PATIENCE_NANOS = GracefulShutdown.LONGEST_NANOS + SECONDS.toNanos(1);
 
   private static final Duration PUT_BACK_PATIENCE = Duration.ofSeconds(20);
 

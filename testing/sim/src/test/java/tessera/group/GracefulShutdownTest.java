@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
 import tessera.node.GracefulShutdown;
+import tessera.sim.fleet.SimulatedFleet;
 
 /** Tests what a server waits for when it is told to stop. */
 final class GracefulShutdownTest extends GroupScenario {
@@ -94,6 +95,24 @@ final class GracefulShutdownTest extends GroupScenario {
 
     assertThat(timeToStop(D, E, F)).isLessThan(ofSeconds(1));
     recover();
+  }
+
+  @Test
+  void aStopUnderLoadLeavesEveryConfirmedEditSealedInTheSegments() {
+    fleet = new SimulatedFleet(SimulatedFleet.worldWithFrontLogs(7), THREE);
+    board = fleet.createBoard("north-quay", D, E, F);
+    List<ServerId> members = List.of(D, E, F);
+    confirmManyVia(D, 20);
+    submitVia(D);
+
+    timeToStop(D, E, F);
+
+    for (ServerId server : members) {
+      fleet.server(server).folder().front().orElseThrow().wipe();
+      fleet.server(server).disk().flipBitInLastWrite();
+    }
+    members.forEach(fleet::restart);
+    confirmVia(E);
   }
 
   @Test

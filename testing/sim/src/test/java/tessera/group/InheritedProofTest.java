@@ -56,6 +56,20 @@ class InheritedProofTest extends GroupScenario {
     recover();
   }
 
+  @Test
+  void aStopWaitsForItsDepositOnASlowDisk() {
+    begin(THREE);
+    lose(F);
+    fleet.server(E).folder().disks().forEach(disk -> disk.slowDown(600_000_000));
+
+    stop(E, Stop.TERMINATE_AND_REBOOT);
+    fleet.server(E).folder().disks().forEach(disk -> disk.slowDown(0));
+    fleet.restart(E);
+
+    confirmVia(E);
+    assertThat(count(E, PROOFS_INHERITED)).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @EnumSource
   void soDoThreeOfFive(Stop how) {

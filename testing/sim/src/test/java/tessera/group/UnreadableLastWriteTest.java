@@ -41,6 +41,17 @@ final class UnreadableLastWriteTest extends HistoryScenario {
   }
 
   @Test
+  void itAlsoWaitsIfAKillWasFollowedByAFlippedBitInThoseWrites() {
+    begin(THREE);
+    MEMBERS.forEach(server -> fleet.server(server).stayBooted(true));
+    confirmAnEditWithoutFAndCutThePower();
+
+    restart(List.of(D, E), SimulatedDisk::flipBitInLastWrite);
+
+    assertStuck(D, E, F);
+  }
+
+  @Test
   void itGoesOnIfItsIntactReplicasSettleTheTail() {
     begin(THREE);
     confirmAnEditWithoutFAndCutThePower();

@@ -80,8 +80,56 @@ final class FrontDamageTest {
 
     rig.start();
 
-    assertThat(lane.lineage.isDiskOld()).isEqualTo(isCopy);
+    assertThat(lane.ledger().wasDamaged()).isEqualTo(isCopy);
     assertThat(lane.lineage.id() == lineage).isEqualTo(!isCopy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlippedBitInALastWriteThatIsKnownToBeSyncedIsDamage(boolean isInHeader) {
+    confirmInFront("last");
+    rig.kill();
+    long position = rig.findInFront("last");
+    int offset = LogOffset.offset(position);
+    rig.front.flipBit(LogOffset.segment(position), isInHeader ? headerBefore(position) : offset);
+
+    rig.start().runFor(SECONDS.toNanos(1));
+    rig.cutPower();
+
+    assertAllAreDamagedForGood();
+  }
+
+  @Test
+  void aBadSectorCondemnsNothingUnlessAWriteThatIsNeededMayLieThere() {
+    int harmless = 0;
+    int sectors = rig.front.sizeOf(0) / rig.front.sectorBytes();
+    for (int sector = 0; sector < sectors; sector++) {
+      var other = new FrontFixture(1, 1).start().getBusy();
+      other.cutPower();
+      other.front.spoilSector(0, sector * other.front.sectorBytes());
+
+      Lane only = other.start().lanes.get(0);
+
+      if (!only.ledger().wasDamaged()) {
+        only.assertNothingIsLost();
+        assertThat(only.log.hasImages()).isFalse();
+        harmless++;
+      }
+    }
+    assertThat(harmless).isBetween(1, sectors - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 5, 8, 13, 21, 34})
+  void anUnreadableLastWriteIsNoticedWhereverItLies(int earlierWrites) {
+    for (int i = 0; i < earlierWrites; i++) {
+      rig.confirm("earlier " + i);
+    }
+    rig.getBusy();
+
+    spoilLastWrite();
+
+    assertThat(lane.ledger().wasDamaged()).isTrue();
   }
 
   @Test
@@ -134,6 +182,40 @@ final class FrontDamageTest {
     rig.start();
 
     assertThat(replay(lane.log.hasImages() ? imaged() : lane.ledger())).isEqualTo(lane.appended);
+  }
+
+  @Test
+  void anUnreadableTornBatchIsNoDamageIfTheFrontLogHasAllOfIt() {
+    lane.disk.stall(true);
+    rig.runUntil(() -> lane.log.pendingForNanos() > 0);
+    lane.append("after the torn batch");
+    rig.runUntil(lane::isAcknowledged);
+    rig.cutPower();
+    lane.disk.stall(false);
+    assertThat(lane.disk.spoilTornWrite()).isTrue();
+
+    rig.start();
+
+    lane.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatIsSealedUnderLoadNeedsNeitherTheFilesNorItsLastBatch(boolean isRebooted) {
+    while (!lane.log.seal()) {
+      lane.append("late " + lane.appended.size());
+      rig.runFor(MICROSECONDS.toNanos(100));
+    }
+    rig.kill();
+    rig.front.wipe();
+    if (isRebooted) {
+      rig.cutPower();
+      lane.disk.flipBitInLastWrite();
+    }
+
+    rig.start();
+
+    lane.assertNothingIsLost();
   }
 
   /** The other log has overwritten the files meanwhile. */
@@ -197,6 +279,15 @@ final class FrontDamageTest {
       rig.runUntil(lane::isAcknowledged);
       rig.findInFront(record);
     }
+  }
+
+  private int headerBefore(long position) {
+    int sectorBytes = rig.front.sectorBytes();
+    int offset = LogOffset.offset(position) / sectorBytes * sectorBytes;
+    while (FrontWrite.at(rig.front, LogOffset.segment(position), offset).isEmpty()) {
+      offset -= sectorBytes;
+    }
+    return offset;
   }
 
   private void spoilLastWrite() {

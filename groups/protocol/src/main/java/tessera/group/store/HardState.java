@@ -22,9 +22,9 @@ import tessera.log.Lineage;
  * can be trusted.
  *
  * <p>An old copy of a disk cannot be distinguished from a current one. A replica is therefore not
- * <em>proven</em> after any start, and one that starts empty or damaged also records durably that
- * it is not <em>intact</em>. Only a flush restores these properties, unless the process can show
- * that it is the heir of one that was proven.
+ * <em>proven</em> after any start, and one that starts empty, damaged or known to be old also
+ * records durably that it is not <em>intact</em>. Only a flush restores these properties, unless
+ * the process can show that it is the heir of one that was proven.
  */
 public final class HardState {
   /** The identity of every log that was created before disk format 10. */
@@ -69,7 +69,7 @@ public final class HardState {
       var in = new Decoder(state);
       roster = Roster.read(in).orLater(roster);
       promise = in.number();
-      intact = in.flag() && !ledger.wasDamaged();
+      intact = in.flag() && !ledger.wasDamaged() && !lineage.isDiskOld();
       isDeclaredLost = TrailingFields.flag(in);
 
       copy = UNNAMED_COPY;
