@@ -125,7 +125,8 @@ public sealed interface Command extends Request {
 
   /**
    * The operator asserts that these servers' disks are lost, for boards that lack a majority. With
-   * no servers, it applies only to boards whose last era has not begun.
+   * no servers, it applies only to boards whose last era has not begun, or that need writes which
+   * were given up.
    *
    * @param allowsUnsafeVersions whether it includes boards whose apps cannot renew their versions
    * @param isOnlyIfSure whether it leaves out boards that have {@link UnsureEdits}

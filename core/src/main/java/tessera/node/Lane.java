@@ -32,6 +32,7 @@ import tessera.catalog.Catalog;
 import tessera.control.fleet.ReplicaLifecycle;
 import tessera.control.recovery.DirectoryRecovery;
 import tessera.control.recovery.EraConfirmer;
+import tessera.control.recovery.GivenUpWrites;
 import tessera.control.recovery.LostServerSearch;
 import tessera.control.recovery.Vouching;
 import tessera.control.survey.AuditCopies;
@@ -203,6 +204,9 @@ public final class Lane {
       boardStack.boards.recover(() -> stack.groups().start(decorator.apply(lifecycle)));
       FormerRecoveries.upgrade(
           stack.identity(), directoryStack.mirror, stack.groups(), fencing.adoption);
+      new GivenUpWrites(
+              boardStack.boards, requests.directoryRequests::submit, stack.random(), stack.clock())
+          .start(stack.log());
     }
   }
 

@@ -19,6 +19,7 @@ import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryChange;
 import tessera.directory.DirectoryChange.IssueEras;
 import tessera.group.api.GroupId;
+import tessera.group.api.Roster;
 
 /**
  * What {@code accept-loss} would do to the boards that a survey has found stalled. Each board gets
@@ -190,6 +191,10 @@ final class LossPlan {
       obstacles.add(board.name() + obstacle.get());
       return;
     }
+    if (stall.hasGivenUpWrite() && isIssuedAlready(board.roster(), issue)) {
+      obstacles.add(board.name() + " is about to begin its new era");
+      return;
+    }
     List<Report.Replica> sources = stall.sourcesAmong(survivors, best);
     var logged =
         UnsureEdits.ofAll(
@@ -217,6 +222,14 @@ final class LossPlan {
     if (board.name().equals(loss.board())) {
       warning += survivorsNote(survivors, best);
     }
+  }
+
+  /** Several servers ask for such an era, and a second one would freeze the first as it begins. */
+  private static boolean isIssuedAlready(Roster listed, IssueEras.Issue issue) {
+    return listed.isDecreed()
+        && listed.isStartedBy(issue.starter())
+        && listed.continues(issue.sourceEra())
+        && listed.servers().equals(issue.survivors());
   }
 
   private void writeOff(StalledBoard stall) {

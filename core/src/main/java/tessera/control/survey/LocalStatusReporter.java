@@ -286,6 +286,8 @@ public final class LocalStatusReporter {
   private String statusOf(Group group) {
     if (group.isFrozen()) {
       return Report.Replica.FROZEN;
+    } else if (group.hasGivenUpWrite() && !group.lacksMemoryAt(self)) {
+      return Report.Replica.WRITE_GIVEN_UP;
     }
     return group.lacksMemoryAt(self)
         ? Report.Replica.SHORT_OF_MEMORY

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.api.Report;
 import tessera.base.ServerId;
@@ -176,16 +177,37 @@ public record StalledBoard(
         .toList();
   }
 
-  /** Whether every majority includes an intact copy that has answered, so no edit can be lost. */
+  /**
+   * Whether every majority includes an intact copy that has answered, so no edit can be lost. An
+   * edit in a last write that was given up may be, but no later one can have depended on it.
+   */
   public boolean hasEveryEdit() {
-    long intact =
-        idle().stream()
-            .filter(it -> isIntact(it) && it.epoch() == epoch && it.oldDisk() == null)
-            .map(Report.Replica::server)
-            .filter(server -> !supplanted().contains(server))
-            .distinct()
-            .count();
-    return roster.size() > 1 && roster.size() - intact <= roster.size() / 2;
+    long whole = countCurrent(it -> (isIntact(it) && it.oldDisk() == null) || hasGivenUpWrite(it));
+    return roster.size() > 1 && roster.size() - whole <= roster.size() / 2;
+  }
+
+  private long countCurrent(Predicate<Report.Replica> test) {
+    return idle().stream()
+        .filter(it -> it.epoch() == epoch && test.test(it))
+        .map(Report.Replica::server)
+        .filter(server -> !supplanted().contains(server))
+        .distinct()
+        .count();
+  }
+
+  public boolean hasGivenUpWrite() {
+    return replicas.stream().anyMatch(StalledBoard::hasGivenUpWrite);
+  }
+
+  private static boolean hasGivenUpWrite(Report.Replica replica) {
+    return replica.status().equals(Report.Replica.WRITE_GIVEN_UP);
+  }
+
+  /** Whether it has a majority only with the replicas whose last writes were given up. */
+  private boolean needsGivenUpWrites() {
+    int half = roster.size() / 2;
+    return countCurrent(StalledBoard::isIntact) <= half
+        && countCurrent(it -> isIntact(it) || hasGivenUpWrite(it)) > half;
   }
 
   /** Whether a majority of intact replicas answers, but not without those that wait for memory. */
@@ -198,10 +220,11 @@ public record StalledBoard(
     return intact.size() > half && roster.size() - outgrown <= half && !isEraPending();
   }
 
-  /** An era that may never have begun is issued again, even if no server is lost any longer. */
+  /** No server need be lost if an era may never have begun, or if writes were given up. */
   public boolean awaitsLossOf(List<ServerId> servers) {
     return board.roster().isDecreed()
         || isOwnEraPending()
+        || needsGivenUpWrites()
         || !Collections.disjoint(ServerId.hostsOf(needed()), servers);
   }
 

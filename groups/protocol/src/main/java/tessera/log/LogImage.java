@@ -2,7 +2,9 @@ package tessera.log;
 
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,8 +19,10 @@ import tessera.runtime.UnwritableDisk;
  * @param log has the ledgers as they were, but for those that it calls damaged. Changes to it stay
  *     in memory. It is null if the image lacks its end, so that any ledger may be out of date
  * @param isFullyRead whether no read has failed, so that no later start can find more
+ * @param givenUp the groups that are undamaged only because an operator has given up a last write
  */
-public record LogImage(Bounds bounds, @Nullable SegmentedLog log, boolean isFullyRead) {
+public record LogImage(
+    Bounds bounds, @Nullable SegmentedLog log, boolean isFullyRead, Set<Integer> givenUp) {
   private static final Logger LOG = LoggerFactory.getLogger(LogImage.class);
 
   static LogImage read(Disk disk, Bounds bounds, long salt, Function<Disk, SegmentedLog> recover) {
@@ -31,11 +35,22 @@ public record LogImage(Bounds bounds, @Nullable SegmentedLog log, boolean isFull
           isOwn && log.syncedBatch() + 1 >= bounds.batches() ? log : null,
           !log.hasBadFront()
               && segments.segments().stream()
-                  .allMatch(each -> isOwn && segments.unreadableSectors(each).isEmpty()));
+                  .allMatch(each -> isOwn && segments.unreadableSectors(each).isEmpty()),
+          Set.of());
     } catch (UnreadableLogException | UncheckedIOException e) {
       LOG.warn("An image of the log cannot be read yet: {}", e.getMessage());
-      return new LogImage(bounds, null, false);
+      return new LogImage(bounds, null, false, Set.of());
     }
+  }
+
+  /** Takes the same image as it reads without its last write. */
+  LogImage givingUp(LogImage shortened) {
+    if (shortened.log == null) {
+      return shortened;
+    }
+    var groups = new HashSet<>(shortened.log.ledgers(Log.Namespace.GROUP));
+    groups.removeIf(it -> log != null && !log.ledger(Log.Namespace.GROUP, it).wasDamaged());
+    return new LogImage(bounds, shortened.log, shortened.isFullyRead, groups);
   }
 
   /**

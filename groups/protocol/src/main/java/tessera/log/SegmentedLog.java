@@ -192,6 +192,11 @@ public final class SegmentedLog implements Log {
     return !disk.images().all().isEmpty();
   }
 
+  /** Returns whether an operator has given up the last write of an image. */
+  public boolean hasGivenUpWrite() {
+    return disk.images().all().stream().anyMatch(disk.images()::isLastWriteGivenUp);
+  }
+
   /** Reads the images, newest first. This blocks on the disk, so only a start may call it. */
   public List<LogImage> readImages(Build build) {
     return disk.images().all().stream()
@@ -201,7 +206,13 @@ public final class SegmentedLog implements Log {
   }
 
   private LogImage readImage(Bounds bounds, Build build) {
-    boolean isGivenUp = disk.images().isLastWriteGivenUp(bounds);
+    LogImage image = readImage(bounds, build, false);
+    return disk.images().isLastWriteGivenUp(bounds)
+        ? image.givingUp(readImage(bounds, build, true))
+        : image;
+  }
+
+  private LogImage readImage(Bounds bounds, Build build, boolean isGivenUp) {
     Optional<Disk> front =
         LogImage.includesFront(bounds) ? Optional.of(disk.front().files()) : Optional.empty();
     return LogImage.read(

@@ -44,8 +44,8 @@ final class GiveUpCommand implements Callable<Integer> {
         System.out.println(
             """
             WARNING: the last write may hold confirmed edits, and halves of moves. They are lost if
-            no other replica has them, and later edits take their seqs. First restart the server,
-            in case its sectors have recovered, and bring back every server that is down.
+            no other replica has them, and boards that need it go on in a new era. First restart the
+            server, in case its sectors have recovered, and bring back every server that is down.
             Nothing was done; add --yes.""");
         return 1;
       }
@@ -53,7 +53,7 @@ final class GiveUpCommand implements Callable<Integer> {
         log.giveUp();
       }
       System.out.println(
-          "Start the server. Its replicas that lack only an unreadable last write then vote again.");
+          "Start the server. Boards that need its replicas then go on by themselves, in a new era.");
       return 0;
     } catch (IOException | UncheckedIOException e) {
       throw new StartupException("cannot use the data folder " + data + ": " + e);

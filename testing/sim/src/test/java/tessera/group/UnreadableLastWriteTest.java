@@ -3,6 +3,7 @@ package tessera.group;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
@@ -63,38 +64,110 @@ final class UnreadableLastWriteTest extends HistoryScenario {
   }
 
   @Test
-  void givingUpTornWritesKeepsTheEraAndTheWholeHistory() {
+  void givingUpTornWritesKeepsTheWholeHistory() {
     beginWithALongHistory();
     MEMBERS.forEach(server -> fleet.server(server).disk().stallWrites(true));
     attemptVia(D);
     fleet.runFor(ofMillis(100));
-    MEMBERS.forEach(fleet::crash);
-    for (ServerId server : MEMBERS) {
-      SimulatedDisk disk = fleet.server(server).disk();
-      disk.stallWrites(false);
-      assertThat(disk.spoilTornWrite()).isTrue();
-      disk.loseMark(0);
-      disk.loseMark(1);
-    }
-    MEMBERS.forEach(fleet::restart);
+    spoilTornWrites(MEMBERS);
     assertStuck(D, E, F);
 
     restart(MEMBERS, SimulatedDisk::giveUpLastWrites);
 
     confirmVia(E);
     fleet.runFor(ofSeconds(30));
-    assertThat(board.seq()).isEqualTo(EDITS + 1);
-    assertThat(wholeCopies()).isEqualTo(3);
+    MEMBERS.forEach(server -> assertThat(editsInHistoryOn(server)).isEqualTo(EDITS + 1));
+  }
+
+  @Test
+  void aBoardThatNeedsAReplicaWithoutItsLastWriteGoesOnInANewEra() {
+    begin(THREE);
+    confirmAnEditWithoutFAndCutThePower();
+    long lostSeq = board.seq();
+    restart(List.of(D, E), SimulatedDisk::spoilLastWrite);
+    assertStuck(D, E, F);
+
+    restart(List.of(D), SimulatedDisk::giveUpLastWrites);
+
+    assertThat(confirmVia(F).lastAnswer())
+        .isInstanceOfSatisfying(
+            Answer.Confirmed.class,
+            next -> assertThat(next.seqs().get(board.name())).isGreaterThan(lostSeq));
+    assertThat(board.on(F).replica().group().roster().era()).isEqualTo(1);
+  }
+
+  @Test
+  void oneThatCanDoWithoutItKeepsItsEra() {
+    begin(THREE);
+    confirmAnEditWithoutFAndCutThePower();
+    restart(List.of(D), SimulatedDisk::spoilLastWrite);
+    fleet.crash(E);
+    fleet.runFor(ofSeconds(1));
+    fleet.crash(D);
+    fleet.server(D).disk().giveUpLastWrites();
+    fleet.restart(D);
+    fleet.runFor(ofSeconds(10));
+
+    fleet.restart(E);
+
+    confirmVia(F);
+    fleet.runFor(ofSeconds(30));
+    assertThat(board.on(F).replica().group().roster().era()).isZero();
+    recover();
+  }
+
+  @Test
+  void theDirectoryGoesOnLikewiseAndMakesBoards() {
+    begin(THREE);
+    List<ServerId> seeds = fleet.seeds();
+    seeds.forEach(server -> fleet.server(server).disk().stallWrites(true));
+    fleet.requestBoard("torn", 3, List.of());
+    fleet.runFor(ofMillis(100));
+    spoilTornWrites(seeds);
+    fleet.runFor(AGES);
+
+    seeds.forEach(fleet::crash);
+    seeds.forEach(server -> fleet.server(server).disk().giveUpLastWrites());
+    seeds.forEach(fleet::restart);
+
+    fleet.runUntil(() -> fleet.server(A).directory().eraNumber() > 0);
+    fleet.createBoard("south-quay", D, E, F);
+  }
+
+  private void spoilTornWrites(List<ServerId> servers) {
+    servers.forEach(fleet::crash);
+    for (ServerId server : servers) {
+      SimulatedDisk disk = fleet.server(server).disk();
+      disk.stallWrites(false);
+      assertThat(disk.spoilTornWrite()).isTrue();
+      disk.loseMark(0);
+      disk.loseMark(1);
+    }
+    servers.forEach(fleet::restart);
+  }
+
+  /** Counts them on a server that is cut off from now on. */
+  private int editsInHistoryOn(ServerId server) {
+    network.partition(List.of(server));
+    int count = 0;
+    for (long after = 0; read(server, after) instanceof Answer.Edits page; ) {
+      if (page.events().isEmpty()) {
+        break;
+      }
+      count += page.events().size();
+      after = page.events().get(page.events().size() - 1).seq();
+    }
+    return count;
   }
 
   private void confirmAnEditWithoutFAndCutThePower() {
     confirmManyVia(D, 5);
     fleet.runFor(AGES);
-    fleet.server(F).disk().stallWrites(true);
+    network.partition(List.of(F));
     Submission edit = submitVia(D);
     fleet.runUntil(edit::isConfirmed);
     MEMBERS.forEach(fleet::crash);
-    fleet.server(F).disk().stallWrites(false);
+    network.heal();
   }
 
   private void restart(List<ServerId> servers, Consumer<SimulatedDisk> change) {

@@ -88,6 +88,9 @@ public final class HardState {
       }
     }
     observeView(earlier.promise());
+    if (ledger.wasDamaged()) {
+      custody.onDamaged();
+    }
     if (lineage.isDiskOld()) {
       custody.onDiskFoundOld();
     }
@@ -240,6 +243,17 @@ public final class HardState {
   /** Whether this machine has seen the disk lack what its server last wrote. */
   public boolean isDiskKnownOld() {
     return custody.isDiskKnownOld();
+  }
+
+  /** The write may have been acknowledged, so the log counts in no quorum of its era. */
+  void onWriteGivenUp() {
+    intact = false;
+    custody.onWriteGivenUp();
+  }
+
+  /** Whether the log would be intact, but for a last write that an operator has given up. */
+  public boolean hasGivenUpWrite() {
+    return custody.hasGivenUpWrite() && !isDeclaredLost;
   }
 
   /** Whether the replica must neither promise nor acknowledge anything. */

@@ -71,7 +71,8 @@ public final class ImageRecovery {
           replicas.takeBack(
               id,
               IntStream.range(0, later.size())
-                  .allMatch(i -> continues(images.get(i), images.get(i + 1), id)));
+                  .allMatch(i -> continues(images.get(i), images.get(i + 1), id)),
+              image.givenUp().contains(number));
         }
       }
       for (int number : source.ledgers(Log.Namespace.GROUP)) {

@@ -47,10 +47,12 @@ final class ImagedReplicas {
     this.copies = copies;
   }
 
-  /** Returns whether the image has a replica that had lost nothing. */
+  /** Returns whether the image has a replica that had lost nothing but what was given up. */
   static boolean isIntact(GroupId id, Log image) {
     Ledger source = image.ledger(Log.Namespace.GROUP, id.number());
-    return stateIn(source).filter(then -> then.trust() != LogTrust.NONE).isPresent();
+    return stateIn(source)
+        .filter(then -> then.trust() != LogTrust.NONE || then.hasGivenUpWrite())
+        .isPresent();
   }
 
   /** Returns whether no loss was accepted between two images, which both have the replica. */
@@ -67,8 +69,9 @@ final class ImagedReplicas {
    * group has made up for it. If it cannot vote again, its entries become a kept copy.
    *
    * @param isLatest whether the later images show that it has not been intact in between either
+   * @param lacksLastWrite whether an operator has given that up. The replica is then not intact
    */
-  void takeBack(GroupId id, boolean isLatest) {
+  void takeBack(GroupId id, boolean isLatest, boolean lacksLastWrite) {
     Ledger source = image.ledger(Log.Namespace.GROUP, id.number());
     Ledger target = log.ledger(Log.Namespace.GROUP, id.number());
     HardState then = stateIn(source).orElseThrow();
@@ -85,6 +88,9 @@ final class ImagedReplicas {
             && now.map(it -> hasCountedNowhereSince(then, it))
                 .orElse(target.wasDamaged() || isLastLook);
     if (isLacking && isLatest && !wasLossAccepted) {
+      if (lacksLastWrite) {
+        then.onWriteGivenUp();
+      }
       putBack(id, then, now);
     } else if ((isLacking || wasLossAccepted) && isLastLook && source.lastIndex() > 0) {
       copies.addReplica(id, source);
@@ -136,7 +142,10 @@ final class ImagedReplicas {
       histories.putBack(id.number(), beside);
     }
     target.putState(requireNonNull(source.state()));
-    LOG.warn("The log of group {} can be read again, and is taken back", id);
+    LOG.warn(
+        "The log of group {} is taken back, {}",
+        id,
+        then.hasGivenUpWrite() ? "without its last write" : "since it can be read again");
   }
 
   private static Optional<HardState> stateIn(Ledger ledger) {

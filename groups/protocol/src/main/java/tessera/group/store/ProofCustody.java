@@ -17,6 +17,9 @@ final class ProofCustody {
   /** The place of the proof of a log that is known to be an old copy. No machine has it. */
   private static final long WITH_A_LATER_DISK = -1;
 
+  /** Likewise, for a log whose last write an operator has given up. */
+  private static final long WITH_A_LOST_WRITE = -2;
+
   private final Lineage lineage;
   private boolean isHeld;
 
@@ -52,7 +55,7 @@ final class ProofCustody {
   }
 
   boolean isElsewhere() {
-    return place != BootMark.NOWHERE && !lineage.isAt(place);
+    return place != BootMark.NOWHERE && !hasGivenUpWrite() && !lineage.isAt(place);
   }
 
   boolean isDiskKnownOld() {
@@ -65,6 +68,21 @@ final class ProofCustody {
 
   void onDiskFoundOld() {
     place = WITH_A_LATER_DISK;
+  }
+
+  boolean hasGivenUpWrite() {
+    return place == WITH_A_LOST_WRITE;
+  }
+
+  void onWriteGivenUp() {
+    isHeld = false;
+    place = WITH_A_LOST_WRITE;
+    deposit = null;
+  }
+
+  /** More than a last write may then be missing. */
+  void onDamaged() {
+    place = hasGivenUpWrite() ? BootMark.NOWHERE : place;
   }
 
   void onVouched() {

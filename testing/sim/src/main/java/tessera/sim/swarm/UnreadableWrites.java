@@ -23,15 +23,9 @@ final class UnreadableWrites {
     }
   }
 
-  /**
-   * The writes may have been acknowledged. Their sectors recover, and the servers restart. Beside
-   * an old disk, which passes for intact, that could hide an edit's last copy, and so break the
-   * {@link DiskAssumption}.
-   */
+  /** The writes may have been acknowledged. Their sectors recover, and the servers restart. */
   static void untilTheyRecover(FaultContext context, SimulatedServer unused) {
-    if (context.fleet.servers().stream().noneMatch(server -> context.disks.isOld(server.id()))) {
-      inject(context, SimulatedDisk::spoilLastWrite, "recover", SimulatedDisk::recoverSectors);
-    }
+    inject(context, SimulatedDisk::spoilLastWrite, "recover", SimulatedDisk::recoverSectors);
   }
 
   /** The writes are torn and stay unreadable, so the operator loses nothing by giving them up. */
@@ -39,16 +33,20 @@ final class UnreadableWrites {
     inject(context, SimulatedDisk::spoilTornWrite, "give up", SimulatedDisk::giveUpLastWrites);
   }
 
-  /** The remedy is not among the steps that can be called off, since no fleet heals without it. */
+  /**
+   * The remedy is not among the steps that can be called off, since no fleet heals without it. Even
+   * a torn batch may have edits that the front log had acknowledged. Beside an old disk, which
+   * passes for intact, that could hide their last copy, and so break the {@link DiskAssumption}.
+   */
   private static void inject(
       FaultContext context,
       Consumer<SimulatedDisk> spoil,
       String name,
       Consumer<SimulatedDisk> remedy) {
-    if (context.isFounding()) {
+    List<SimulatedServer> servers = context.fleet.servers();
+    if (context.isFounding() || servers.stream().anyMatch(it -> context.disks.isOld(it.id()))) {
       return;
     }
-    List<SimulatedServer> servers = context.fleet.servers();
     long waitNanos = context.outage();
     context.runExclusively(waitNanos + 100 * MILLIS);
     servers.forEach(server -> server.stallDisk(context.random.oneIn(2)));
