@@ -67,6 +67,7 @@ final class SecurityConfigTest {
         "http://127.0.0.1.evil.example",
         "http://evil-tessera.example:7400",
         "http://tessera.example:7400",
+        "http://localhost:5173",
         "null"
       })
   void aForeignPageGetsNothingEvenWithAGoodToken(String origin) throws IOException {
@@ -78,15 +79,14 @@ final class SecurityConfigTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "https://plan.port.example",
-        "https://tessera.example:7400",
-        "http://localhost:5173"
-      })
-  void aNamedPageTheServersOwnAndALocalOneMayCall(String origin) throws IOException {
-    assertThat(headOf(PREFLIGHT, origin)).contains("204", "allow-origin: " + origin);
-    assertThat(headOf(UPGRADE, origin)).startsWith("HTTP/1.1 101");
+  @CsvSource({
+    "https://plan.port.example, tessera.example:7400",
+    "https://tessera.example:7400, tessera.example:7400",
+    "http://localhost:5173, localhost:7400"
+  })
+  void aNamedPageTheServersOwnAndALocalOneMayCall(String origin, String host) throws IOException {
+    assertThat(headOf(PREFLIGHT, origin, host)).contains("204", "allow-origin: " + origin);
+    assertThat(headOf(UPGRADE, origin, host)).startsWith("HTTP/1.1 101");
   }
 
   @ParameterizedTest
@@ -259,7 +259,11 @@ final class SecurityConfigTest {
   }
 
   private String headOf(String request, String origin) throws IOException {
-    String text = request + "\r\nHost: tessera.example:7400\r\nOrigin: " + origin + "\r\n\r\n";
+    return headOf(request, origin, "tessera.example:7400");
+  }
+
+  private String headOf(String request, String origin, String host) throws IOException {
+    String text = request + "\r\nHost: " + host + "\r\nOrigin: " + origin + "\r\n\r\n";
     try (var socket = new java.net.Socket(InetAddress.getLoopbackAddress(), server.port())) {
       socket.getOutputStream().write(text.getBytes(ISO_8859_1));
       return new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1))

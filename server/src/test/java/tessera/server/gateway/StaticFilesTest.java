@@ -127,7 +127,7 @@ final class StaticFilesTest {
   }
 
   private String ask(String request, String... headers) throws IOException {
-    var text = new StringBuilder(request + " HTTP/1.1\r\nConnection: close\r\n");
+    var text = new StringBuilder(request + " HTTP/1.1\r\nConnection: close\r\nHost: localhost\r\n");
     List.of(headers).forEach(header -> text.append(header).append("\r\n"));
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       socket.getOutputStream().write((text + "\r\n").getBytes(ISO_8859_1));
