@@ -10,7 +10,7 @@ A subscription that looked for a new feed tried the local replica, which took th
 
 ## Fix
 
-A feed that closes before it has opened begins a pass if there is none. Each search forgets the pass before it.
+A feed that closes before it has opened begins a pass if there is none. Each search forgets the pass before it. A review had found a like gap by reading: a replica whose barrier failed did not try again to end a deleted board's watches. It now does.
 
 ## Test
 

@@ -20,3 +20,8 @@
 - Such a read is refused while a majority of the board's disks is full, or their clocks have not reached the moment.
 - A board that has neither its last edit nor that edit's time, as after a restore without history, is not fenced. Only its own time dates its state, so a fence would turn the answer into 410.
 - If the board's time is set back, later edits may still precede the moment. They have `timeUncertain`.
+
+## What is left
+
+If nobody reads during the cut, the late edit keeps its early time. The answer is then stable, but it has an edit that the board lacked at that moment.
+Mending that needs two more mechanisms, and neither was built. The sequencer would have to read the time of every offered message, and order a fresh one first. A returning sequencer would have to give up its own old messages, since nothing of its own can overtake them.

@@ -26,3 +26,8 @@ The directory is exempt, since its mirrors need only a snapshot.
 - On a board whose first edit has gone, these requests take up to two more round trips.
 - If members have cut edits for room and another is silent, filters without `after`, the retention and new consumers are refused, and a watch from before the cut is stalled, until it returns or is replaced.
 - A cut by the previous release looks like a restore without history. Peers that answer are still asked, but a silent one is not awaited.
+
+## What is left
+
+A `local` watch still gets a snapshot when its replica catches up by one. Sparing only the watchers that had been sent nothing did not help, since a replica usually fetches a few edits first.
+Sparing all would give them edits of views that they were never told of, although such a watch is meant to show one server's own deliveries.

@@ -182,7 +182,7 @@ export interface Held<Op> {
 export interface Retention {
   /** For how long an edit is kept, unless the servers run short of room. */
   readonly retainDays: number;
-  /** The oldest edit that the answering replica keeps, or the next if it keeps none. */
+  /** The oldest edit that any replica keeps, or the next if none is kept. */
   readonly oldestSeq: number;
   /** The oldest state that `readAt` can give, if the server says. */
   readonly oldestStateSeq?: number;

@@ -1,5 +1,7 @@
 package tessera.board;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ import tessera.guard.GuardedApp;
  * to learn that the board is back.
  */
 final class MarksHandler {
+  /** A barrier may fail without any change that would bring the watches up again. */
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
+
   private final Board board;
   private final CommitParticipant participant;
   private final BoardWatchers watchers;
@@ -157,6 +162,8 @@ final class MarksHandler {
             isEndingWatches = false;
             if (isDeleted && isAtRest()) {
               watchers.endAsDeleted();
+            } else {
+              resources.clock().timer(this::reconsiderWatches).setAfter(RETRY_NANOS);
             }
           });
     }

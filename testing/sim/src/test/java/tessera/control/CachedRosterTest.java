@@ -47,13 +47,13 @@ final class CachedRosterTest extends FleetScenario {
   @Test
   void theFullDiskOfItsLastMemberDoesNotStopEditsForGood() {
     SimulatedBoard board = beginWithACachedRoster();
-    for (ServerId member : List.of(D, E)) {
+    for (ServerId member : List.of(E, F)) {
       order(new Command.Drain(member), A);
       awaitRoster(board, 3, member);
     }
     fleet.runFor(CALM);
-    fleet.server(F).fillDisk(true);
-    fleet.runUntil(fleet.planner("ines").via(F).submit(board)::isAnswered);
+    fleet.server(D).fillDisk(true);
+    fleet.runUntil(fleet.planner("ines").via(D).submit(board)::isAnswered);
     fleet.runFor(CALM);
 
     var edit = fleet.planner("omar").via(G).withAttempts(1);

@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -28,6 +29,7 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.StallDetector;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.Submission;
 
 /** Tests reads of the past. The fleet's checker compares each state with the reference. */
@@ -99,6 +101,26 @@ final class PastStatesTest extends GroupScenario {
     fleet.runUntil(() -> board.seq() == 2);
 
     assertThat(ask(E, then)).hasFieldOrPropertyWithValue("seq", 1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an edit keeps the time at which its server first sent it",
+      withExceptions = Violation.class)
+  void anEditThatIsOrderedLateIsNotInAStateThatLackedIt() {
+    begin(THREE);
+    edit(1, 100);
+    network.partition(List.of(F));
+    attemptVia(F);
+    fleet.runFor(AGES);
+    long millis = fleet.server(E).wallMillis() - 3_000;
+    assertThat(board.seq()).isOne();
+
+    network.heal();
+    fleet.runUntil(() -> board.seq() == 2);
+
+    Violation.require(
+        asOf(millis).seq() == 1, "a past state is one that the board had then", "it has the edit");
   }
 
   @Test

@@ -36,6 +36,8 @@ final class UnequalHistoriesTest extends HistoryScenario {
       var kept = (Report.Retention) ask(new PastRequest.Reach(board.name()), via);
       assertThat(kept.oldestSeq()).isOne();
       assertThat(kept.oldestStateSeq()).isZero();
+      assertThat(ask(new Request.Retention(board.name(), 30), via))
+          .hasFieldOrPropertyWithValue("oldestSeq", 1L);
       assertThat(new SimulatedConsumer(BoardSelection.ALL).drain(fleet, via))
           .hasSize(EDITS + 1)
           .first()

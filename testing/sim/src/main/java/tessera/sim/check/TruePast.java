@@ -23,6 +23,9 @@ final class TruePast implements Observer {
   /** By call, the {@code seq} that its board had reached when it was sent. */
   private final Map<Integer, Long> seqsWhenSent = new HashMap<>();
 
+  /** By board and {@code seq}, the latest moment as of which that state has been shown. */
+  private final Map<String, NavigableMap<Long, Long>> moments = new HashMap<>();
+
   TruePast(ReferenceHistory reference) {
     this.reference = reference;
   }
@@ -43,6 +46,19 @@ final class TruePast implements Observer {
 
   private void note(Event.Edit edit) {
     timesOf(edit.board()).put(edit.seq(), edit.timeMillis());
+    if (edit.timeMillis() != 0 && !edit.isTimeUncertain() && !reference.hasHadLoss(edit.board())) {
+      var earlier = momentsOf(edit.board()).headMap(edit.seq());
+      require(
+          earlier.values().stream().allMatch(it -> it < edit.timeMillis()),
+          "the state as of a moment never changes",
+          "%s follows the states that were shown as of %s",
+          edit,
+          earlier);
+    }
+  }
+
+  private NavigableMap<Long, Long> momentsOf(String board) {
+    return moments.computeIfAbsent(board, unused -> new TreeMap<>());
   }
 
   private NavigableMap<Long, Long> timesOf(String board) {
@@ -94,6 +110,9 @@ final class TruePast implements Observer {
   }
 
   private void checkTime(Call call, long millis, Answer.Past past, long seqWhenSent) {
+    if (past.timeMillis() != 0) {
+      momentsOf(past.board()).merge(past.seq(), millis, Math::max);
+    }
     var later =
         timesOf(past.board()).subMap(past.seq(), false, Math.max(past.seq(), seqWhenSent), true);
     require(
