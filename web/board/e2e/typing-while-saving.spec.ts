@@ -13,6 +13,18 @@ async function delayed(open: Open, ...boards: string[]) {
   return { ada, proxy, keyboard: ada.page.keyboard, release: proxy.delayEdits() };
 }
 
+test("Enter during a save also saves what was typed since", async ({ open }) => {
+  const board = await createQuay("enter-twice");
+  const { ada, keyboard, release } = await delayed(open, board);
+  await ada.select("Aurora");
+  await ada.form.getByLabel("Vessel").fill("Skua");
+
+  await keyboard.type("\n II\n");
+  release();
+
+  await expectCall(board, "a", { vessel: "Skua II" });
+});
+
 for (const outcome of ["confirmed", "rejected"]) {
   test(`every field of a call takes typing during a save that is ${outcome}`, async ({ open }) => {
     const board = await createQuay(`busy-${outcome}`);

@@ -5,8 +5,11 @@ import { type FormEvent, useEffect, useState } from "react";
 import { titleOf } from "../shell/directory.ts";
 import { jsonOf } from "../shell/http.ts";
 import type { Session } from "../shell/session.ts";
-import { Dialog, IconButton } from "../shell/widgets.tsx";
+import { Dialog, IconButton, UNDER_WAY } from "../shell/widgets.tsx";
 import { useAction } from "./action.ts";
+
+const DELETION =
+  "Everybody loses this board at once. It can be brought back for as long as its history is kept.";
 
 interface Props {
   readonly board: string;
@@ -81,9 +84,7 @@ export function BoardSettings({ board, session, onClose }: Props) {
         </fieldset>
         <footer>
           <p role="status" className={problem || isDeleting ? "warn" : undefined}>
-            {problem ??
-              (isDeleting &&
-                "Everybody loses this board at once. It can be brought back for as long as its history is kept.")}
+            {problem ?? (isBusy ? UNDER_WAY : isDeleting && DELETION)}
           </p>
           {isDeleting && (
             <button
@@ -96,7 +97,12 @@ export function BoardSettings({ board, session, onClose }: Props) {
             </button>
           )}
           {session.mayManage(board) && (
-            <button type="button" className="button" onClick={() => setDeleting(!isDeleting)}>
+            <button
+              type="button"
+              className="button"
+              disabled={isBusy}
+              onClick={() => setDeleting(!isDeleting)}
+            >
               {isDeleting ? "Keep the board" : "Delete the board…"}
             </button>
           )}

@@ -1,6 +1,7 @@
 import { useClient } from "@tessera/client/react";
 import { X } from "lucide-react";
 import { type FormEvent, useState } from "react";
+import { jsonOf } from "../shell/http.ts";
 import { Dialog, IconButton } from "../shell/widgets.tsx";
 import { useAction } from "./action.ts";
 
@@ -16,7 +17,11 @@ export function NewBoard({ onMade, onClose }: { onMade(board: string): void; onC
   function make(event: FormEvent) {
     event.preventDefault();
     void run(async () => {
-      await client.createBoard(id, { app: "berth-plan", init: { berths: [], cranes: [] } });
+      const body = JSON.stringify({ app: "berth-plan", init: { berths: [], cranes: [] } });
+      const made = await jsonOf<{ created: boolean }>(
+        client.fetch(`/v1/boards/${id}`, { method: "PUT", body }),
+      );
+      if (!made.created) throw new Error("there is already a board of that name");
       onClose();
       onMade(id);
     });

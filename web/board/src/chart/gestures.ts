@@ -1,14 +1,10 @@
 /** The pointer on a chart: dragging, within a board or across to the other, panning and zooming. */
 
-import {
-  type MouseEvent,
-  type PointerEvent as ReactPointerEvent,
-  type RefObject,
-  useEffect,
-} from "react";
+import { type PointerEvent as ReactPointerEvent, type RefObject, useEffect } from "react";
 import type { Editor, Surface } from "../plan/editor.ts";
 import { dragged, newCall, type PlanBoard, type Proposal, withCrane } from "../plan/moves.ts";
 import { useLatest } from "../shell/hooks.ts";
+import { notePress } from "../shell/repeats.ts";
 import {
   type Grip,
   gripAt,
@@ -64,7 +60,7 @@ function follow(
   };
   addEventListener("pointermove", move, options);
   addEventListener("pointerup", () => end(moved ? "drop" : "click"), options);
-  // Only this event, which follows, tells that the press is the rest of a double click elsewhere.
+  // Only this event, which follows, tells that the press is the rest of a double click.
   addEventListener("mousedown", (event) => event.defaultPrevented && end("abort"), options);
   addEventListener("pointercancel", () => end("abort"), options);
   addEventListener("keydown", ({ key }) => key === "Escape" && end("abort"), options);
@@ -167,6 +163,13 @@ export function useGestures(
     onPointerDown(event: ReactPointerEvent) {
       if (event.button !== 0) return;
       const { surface, spot, grip } = pointedAt(event);
+      notePress({
+        draggable: grip && `${board.id}/${grip.call.id}/${grip.part}`,
+        onDouble() {
+          if (grip || !spot.berth) return;
+          editor.current.startBooking(board, newCall(board.current().state, spot.time, spot.berth));
+        },
+      });
       current.dismissRejection();
       if (grip && current.canEdit(board)) return drag(editor, surface, grip, event);
       pan(editor, surface, event, () => {
@@ -183,10 +186,5 @@ export function useGestures(
       announce(board, spot);
     },
     onPointerLeave: (event: ReactPointerEvent) => event.buttons === 0 && announce(board),
-    onDoubleClick(event: MouseEvent) {
-      const { spot, grip } = pointedAt(event);
-      if (grip || !spot.berth) return;
-      current.startBooking(board, newCall(board.current().state, spot.time, spot.berth));
-    },
   };
 }

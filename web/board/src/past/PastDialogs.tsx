@@ -1,5 +1,6 @@
 import type { Viewport } from "../chart/geometry.ts";
 import type { PlanBoard } from "../plan/moves.ts";
+import type { Notice } from "../plan/outcomes.ts";
 import type { Session } from "../shell/session.ts";
 import { PastPlan, type Visit } from "./PastPlan.tsx";
 import { PlanTools } from "./PlanTools.tsx";
@@ -16,9 +17,10 @@ interface Props {
   readonly session: Session;
   readonly view: Viewport;
   onOpen(opened: Opened | undefined): void;
+  onUnseenFailure(notice: Notice): void;
 }
 
-export function PastDialogs({ opened, session, view, onOpen }: Props) {
+export function PastDialogs({ opened, session, view, onOpen, onUnseenFailure }: Props) {
   const onClose = () => onOpen(undefined);
   const onPropose = (proposed: Proposed) => onOpen({ proposed, from: opened });
   const onVisit = (visit: Visit) => onOpen({ visit });
@@ -27,7 +29,7 @@ export function PastDialogs({ opened, session, view, onOpen }: Props) {
       <Preview
         proposed={opened.proposed}
         onBack={() => onOpen(opened.from)}
-        {...{ view, onClose }}
+        {...{ view, onClose, onUnseenFailure }}
       />
     );
   if ("visit" in opened) {

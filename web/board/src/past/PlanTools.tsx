@@ -41,8 +41,11 @@ export function PlanTools({ board, session, onVisit, onPropose, onClose }: Props
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   }
 
-  const visit = (field: string) =>
-    onVisit({ board: id, moment: { asOf: Math.max(0, zone.fromField(field) * 1000) } });
+  function visit(field: string) {
+    const isThisMinute = field === zone.toField(Date.now() / 1000);
+    const asOf = Math.max(0, zone.fromField(field) * 1000);
+    onVisit({ board: id, moment: isThisMinute ? { seq: board.current().seq } : { asOf } });
+  }
 
   const upload = (file: File | undefined) =>
     file &&

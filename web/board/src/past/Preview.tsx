@@ -1,9 +1,10 @@
 import type { Call } from "@tessera/client/berth-plan";
-import { useMemo, useState } from "react";
+import { useMemo, useRef, useState } from "react";
 import type { Viewport } from "../chart/geometry.ts";
 import { type Zone, zoneOf } from "../chart/time.ts";
 import { craneList, fieldList, nameOf } from "../plan/describe.ts";
-import { count } from "../shell/widgets.tsx";
+import type { Notice } from "../plan/outcomes.ts";
+import { count, UNDER_WAY } from "../shell/widgets.tsx";
 import type { Change } from "./changes.ts";
 import { type Difference, differencesOf, quayChangesOf } from "./differences.ts";
 import { messageOf, useLoaded } from "./loaded.ts";
@@ -24,6 +25,8 @@ interface Props {
   readonly view: Viewport;
   /** Returns to the dialog in which the change was asked for. */
   onBack(): void;
+  /** Reports a change that has failed after this dialog was closed. */
+  onUnseenFailure(notice: Notice): void;
   onClose(): void;
 }
 
@@ -68,6 +71,7 @@ function Prepared({
   );
   const [isSending, setSending] = useState(false);
   const [failure, setFailure] = useState<string>();
+  const footer = useRef<HTMLElement>(null);
   const needsForce = change.warnings.length > 0;
   const quayChanges = quayChangesOf(before, after);
 
@@ -77,12 +81,16 @@ function Prepared({
       .send()
       .catch((error) => ({ status: "failed", reason: "", message: messageOf(error) }) as const);
     setSending(false);
+    const isOpen = footer.current !== null;
     if (outcome.status === "confirmed") {
+      if (!isOpen) return;
       onClose();
       proposed.onDone?.();
     } else {
       const verdict = outcome.status === "unknown" ? "It may or may not be saved" : "Not saved";
-      setFailure(`${verdict}: ${outcome.message}.`);
+      const detail = `${verdict}: ${outcome.message}.`;
+      if (isOpen) setFailure(detail);
+      else props.onUnseenFailure({ title: proposed.title, detail });
     }
   }
 
@@ -125,8 +133,8 @@ function Prepared({
           {failure}
         </p>
       )}
-      <footer>
-        <output>{summaryOf(differences)}</output>
+      <footer ref={footer}>
+        <output>{isSending ? UNDER_WAY : summaryOf(differences)}</output>
         {!isSending && <Back onBack={props.onBack} />}
         {failure ? (
           <button type="button" className="button" onClick={onAgain}>

@@ -1,6 +1,6 @@
 /** The changes that a server prepares: how each is asked for, and how it is sent. */
 
-import type { Applied, Client, Outcome } from "@tessera/client";
+import type { Applied, Client, Edit, Outcome } from "@tessera/client";
 import { berthPlan, type Plan, type PlanOp } from "@tessera/client/berth-plan";
 import { titleOf } from "../shell/directory.ts";
 import { HttpError, jsonOf } from "../shell/http.ts";
@@ -34,6 +34,16 @@ interface Prepared {
   readonly warnings: readonly string[];
   readonly copySeq?: number;
   readonly client?: string;
+}
+
+const sentFromPreview = new WeakSet<Edit>();
+
+/** The preview reports the outcome of such an edit. */
+export const isFromPreview = (edit: Edit): boolean => sentFromPreview.has(edit);
+
+function outcomeOf(edit: Edit): Promise<Outcome> {
+  sentFromPreview.add(edit);
+  return edit.outcome;
 }
 
 export const planIn = (state: unknown): Plan => berthPlan.load(state).state();
@@ -80,7 +90,7 @@ async function sendSteps(client: Client, { board, steps }: Part, ifSeq?: number)
   const seqs: number[] = [];
   for (const ops of steps) {
     const guard: { ifSeq?: number } = seqs.length === 0 && ifSeq !== undefined ? { ifSeq } : {};
-    outcome = await client.edit({ board, ops, ...guard }).outcome;
+    outcome = await outcomeOf(client.edit({ board, ops, ...guard }));
     if (outcome.status !== "confirmed") break;
     seqs.push(outcome.seqs[board] ?? 0);
   }
@@ -136,7 +146,7 @@ async function sendMerge(client: Client, request: object, shown: Prepared): Prom
     const move = parts.flatMap(({ board, steps }) => steps.map((ops) => ({ board, ops })));
     const { outcome, seqs } =
       parts.length > 1
-        ? { outcome: await client.edit(...move).outcome, seqs: [] }
+        ? { outcome: await outcomeOf(client.edit(...move)), seqs: [] }
         : await sendSteps(client, part, attempt > ATTEMPTS_WITH_IF_SEQ ? undefined : part.seq);
     if (outcome.status !== "rejected" || seqs.length > 0 || attempt === MAX_ATTEMPTS) {
       return outcome;

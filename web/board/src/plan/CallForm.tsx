@@ -15,6 +15,7 @@ import type { Selection } from "./drafts.ts";
 import type { Editor } from "./editor.ts";
 import { Gone } from "./Gone.tsx";
 import { callsDuring, moved, movedAcross, opsOf, type PlanBoard, type Proposal } from "./moves.ts";
+import { useNextSave } from "./next-save.ts";
 import { explain } from "./outcomes.ts";
 import { TimeField } from "./TimeField.tsx";
 
@@ -40,6 +41,8 @@ export function CallForm({ board, selection, editor, onHistory }: Props) {
   const isKeptInUse = kept && (!kept.isGone || hasTyping(kept) || isUnderWay(kept, editor));
   const draft = isKeptInUse ? kept : stored && draftFor(board.id, view, stored);
   const form = useRef<HTMLFormElement>(null);
+
+  const saveNext = useNextSave(draft, form);
 
   const plan = (draft?.seen ?? view).state;
   const { berths, cranes } = plan;
@@ -128,6 +131,7 @@ export function CallForm({ board, selection, editor, onHistory }: Props) {
 
   const save = (event: FormEvent) => {
     event.preventDefault();
+    if (saveNext) return saveNext();
     if (!canSave) return;
     void drafts.save(draft, () => editor.submit(unsent));
     // On the chart, a Backspace that was meant for the text would cancel the call. Only a crane's
@@ -283,7 +287,7 @@ export function CallForm({ board, selection, editor, onHistory }: Props) {
         </fieldset>
       </div>
       <footer>
-        <button type="submit" className="button primary" disabled={!canSave}>
+        <button type="submit" className="button primary" disabled={!canSave && !saveNext}>
           {isSaving ? "Saving…" : isBooking ? "Book" : "Save"}
         </button>
         {hasTyping(draft) && (

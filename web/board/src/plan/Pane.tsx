@@ -40,6 +40,7 @@ export function Pane({ board, editor, session, active, onActivate, onSwitch, onC
   const shown = useView(board);
   const { status, state: plan, seq } = shown;
   const title = titleOf(board.id);
+  const source = editor.sourceOf(board);
   const mayWrite = session.mayWrite(board.id);
   const [isLabelling, setLabelling] = useState(false);
   const { unauthorized } = useConnection();
@@ -57,6 +58,11 @@ export function Pane({ board, editor, session, active, onActivate, onSwitch, onC
           <h2>{title}</h2>
           <ChevronsUpDown size={15} />
         </button>
+        {source && (
+          <span className="pill warn" title={`It was copied from ${titleOf(source.board)}.`}>
+            What-if copy
+          </span>
+        )}
         {seq >= 0 && <ZonePill plan={plan} />}
         <span className="facts">
           {seq >= 0 &&

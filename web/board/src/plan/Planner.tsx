@@ -138,8 +138,8 @@ function Desk({
           <Plus size={15} /> Book a call
         </button>
         <div className="group">
-          <IconButton icon={Undo2} label="Undo" disabled={!undo} onClick={undo} />
-          <IconButton icon={Redo2} label="Redo" disabled={!redo} onClick={redo} />
+          <IconButton icon={Undo2} label="Undo" data-paced disabled={!undo} onClick={undo} />
+          <IconButton icon={Redo2} label="Redo" data-paced disabled={!redo} onClick={redo} />
         </div>
         <div className="group">
           <IconButton
@@ -232,7 +232,14 @@ function Desk({
         )}
       </div>
 
-      {opened && <PastDialogs {...{ opened, session }} view={editor.view} onOpen={setOpened} />}
+      {opened && (
+        <PastDialogs
+          {...{ opened, session }}
+          view={editor.view}
+          onOpen={setOpened}
+          onUnseenFailure={editor.report}
+        />
+      )}
       {finding && (
         <VesselSearch
           editor={editor}

@@ -5,8 +5,10 @@ import { type Call, cancel, type PlanOp } from "@tessera/client/berth-plan";
 import { useClient, useOutcomes } from "@tessera/client/react";
 import { useCallback, useEffect, useLayoutEffect, useReducer, useState } from "react";
 import { type Lanes, timeAt, type Viewport, xOf } from "../chart/geometry.ts";
+import { isFromPreview } from "../past/changes.ts";
 import { useExpiring } from "../shell/hooks.ts";
 import type { Session } from "../shell/session.ts";
+import { useCopies } from "./copies.ts";
 import { nameOf } from "./describe.ts";
 import { draftFor } from "./draft.ts";
 import type { Selection } from "./drafts.ts";
@@ -72,6 +74,7 @@ export function useEditor(
   /** The board whose form of berths and cranes is open. */
   const [equipping, setEquipping] = useState<string>();
   const typing = useTyping(boards);
+  const copies = useCopies(boards);
   const { drafts, selection, keepQuayDraft } = typing;
   const [preview, setShownPreview] = useState<Preview>();
   const [rejection, setRejection] = useExpiring<Rejection>(9000);
@@ -85,6 +88,8 @@ export function useEditor(
 
   const [own] = useState(() => new WeakSet<Edit>());
   const [revealed, setRevealed] = useState<{ board: string; call: Call }>();
+
+  const report = (failure: Notice) => setFailures((earlier) => [...earlier, failure]);
 
   const canEdit = (board: PlanBoard) => session.mayWrite(board.id) && !board.current().readOnly;
 
@@ -130,10 +135,7 @@ export function useEditor(
     const left = await recover(client, edit);
     if (left === undefined) return;
     bringBack(left);
-    setFailures((earlier) => [
-      ...earlier,
-      { title: "An edit from a closed tab", detail: left.report },
-    ]);
+    report({ title: "An edit from a closed tab", detail: left.report });
   }
 
   useOutcomes((edit, outcome) => {
@@ -147,6 +149,7 @@ export function useEditor(
       return;
     }
     if (restored.includes(edit)) return; // `Restored` reports these.
+    if (isFromPreview(edit)) return;
     if (!own.has(edit)) return void onAdoptedTrouble(edit);
     takeSentForm(edit);
     onStacksChanged();
@@ -156,8 +159,7 @@ export function useEditor(
     const isWatched = !document.hidden && edit.parts.every(({ board }) => surfaces.has(board));
     if (!isWatched || (outcome.status !== "rejected" && !refused)) {
       const unsaved = outcome.status === "unknown" ? undefined : edit;
-      const failure = refused ?? { ...withEdit(trouble, edit, boards), unsaved };
-      setFailures((earlier) => [...earlier, failure]);
+      report(refused ?? { ...withEdit(trouble, edit, boards), unsaved });
     } else if (refused || !("anchor" in trouble)) {
       setNotice(refused ?? trouble);
     } else {
@@ -233,7 +235,9 @@ export function useEditor(
     setPreview,
     rejection,
     notice: notice ?? failures[0],
+    report,
     confirmed,
+    sourceOf: copies.sourceOf,
     canEdit,
     /** Typing needs no majority, so a field keeps the focus through an outage. */
     canType: (board: PlanBoard) =>
@@ -272,8 +276,12 @@ export function useEditor(
 
     /** Undefined if the proposal changes nothing, or cannot be made. Across two boards it is still one edit. */
     submit(proposal: Proposal): Edit | undefined {
-      if (proposal.quay.berths.length === 0) {
-        setNotice(berthShortageOf(proposal));
+      const objection =
+        proposal.quay.berths.length === 0
+          ? berthShortageOf(proposal)
+          : copies.objectionTo(proposal);
+      if (objection) {
+        setNotice(objection);
         return undefined;
       }
       const parts = partsOf(proposal);

@@ -25,6 +25,8 @@ export function Avatar({ subject, name }: { subject: string; name: string }) {
   );
 }
 
+export const UNDER_WAY = "This is under way, and closing the dialog does not call it off.";
+
 /** Modal. Escape or a click outside closes it, and the focus goes back to where it was. */
 export function Dialog(props: { label: string; onClose(): void; children: ReactNode }) {
   const ref = useRef<HTMLDialogElement>(null);
