@@ -53,11 +53,16 @@ final class CachedRosterTest extends FleetScenario {
     }
     fleet.runFor(CALM);
     fleet.server(D).fillDisk(true);
-    fleet.runUntil(fleet.planner("ines").via(D).submit(board)::isAnswered);
+    while (fleet.server(D).metric("log_disk_full") == 0) {
+      confirm(board, A);
+    }
     fleet.runFor(CALM);
 
     var edit = fleet.planner("omar").via(G).withAttempts(1);
-    fleet.runUntil(edit.submit(board)::isAnswered);
+    var first = edit.submit(board);
+    fleet.runUntil(first::isAnswered);
+    assertThat(first.lastAnswer())
+        .hasFieldOrPropertyWithValue("reason", Answer.Refused.Reason.OVERLOADED);
     fleet.runFor(ofSeconds(1));
 
     var next = edit.submit(board);
