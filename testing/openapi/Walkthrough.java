@@ -67,11 +67,11 @@ public final class Walkthrough {
 
   private static void manage(DefaultApi api) throws Exception {
     expect(insist(() -> api.foundCluster(null)).getCreated(), false);
-    insist(() -> api.resizeBoard(BOARD, new ResizeBoardRequest().replicas(3L), null));
-    insist(() -> api.undrainServer("s1", null));
-    expect(insist(() -> api.labelBoard(BOARD, Map.of("port", "rtm"), null)).getLabels(), Map.of("port", "rtm"));
-    expect(insist(() -> api.deleteBoard(BOARD, null, null)).getMessage(), BOARD + " is deleted");
-    expect(insist(() -> api.undeleteBoard(BOARD, null)).getMessage(), BOARD + " is back");
+    insist(() -> api.resizeBoard(BOARD, new ResizeBoardRequest().replicas(3L), null, null));
+    insist(() -> api.undrainServer("s1", null, null));
+    expect(insist(() -> api.labelBoard(BOARD, Map.of("port", "rtm"), null, null)).getLabels(), Map.of("port", "rtm"));
+    expect(insist(() -> api.deleteBoard(BOARD, null, null, null)).getMessage(), BOARD + " is deleted");
+    expect(insist(() -> api.undeleteBoard(BOARD, null, null)).getMessage(), BOARD + " is back");
   }
 
   private static Edit removal(long n) {
