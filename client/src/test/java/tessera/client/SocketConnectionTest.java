@@ -24,7 +24,7 @@ final class SocketConnectionTest implements Environment.Listener {
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  private final ServerSocket server = new ServerSocket(0, 8, InetAddress.getByName("127.0.0.1"));
+  private final ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
   private final URI url = URI.create("http://127.0.0.1:" + server.getLocalPort());
   private final CompletableFuture<Boolean> progress = new CompletableFuture<>();
 
