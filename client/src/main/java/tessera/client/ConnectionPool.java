@@ -86,6 +86,19 @@ final class ConnectionPool implements ServerLink.Owner {
 
   /** Returns the link to use, or null if there is none and it is too early to connect again. */
   @Nullable ServerLink linkFor(String board) {
+    ServerLink routed = routedLink(board);
+    if (routed != null && !routed.wasGreeted() && routed.server().hasFailed()) {
+      // That address may be out of reach for good, and each attempt would cost a longer backoff.
+      for (ServerLink other : open.values()) {
+        if (other.wasGreeted() && !other.isSilent() && !routingTable.isDirect(other.server())) {
+          return other;
+        }
+      }
+    }
+    return routed;
+  }
+
+  private @Nullable ServerLink routedLink(String board) {
     long nowNanos = environment.nanos();
     ServerHealth server =
         pinned != null && !pinned.isSuspected(nowNanos)
@@ -171,6 +184,7 @@ final class ConnectionPool implements ServerLink.Owner {
         && open.remove(link.server(), link)) {
       nextRedialNanos = nowNanos + REPLACEMENT_GAP_NANOS;
       retireSoon(link, "it keeps failing");
+      environment.dropHttpConnections();
       // Routes lead to the servers' own addresses, which may be out of reach from here.
       connect(link.server());
     }

@@ -25,6 +25,9 @@ interface Environment {
   /** Opens a WebSocket, and says hello on it under {@link ServerLink#HELLO_REF}. */
   Connection connect(URI server, Listener listener);
 
+  /** Has later HTTP requests use new connections, which a balancer may give to another server. */
+  default void dropHttpConnections() {}
+
   /** A connection to one server. */
   interface Connection {
     /** Sends a message. It may be called only after the hello has been answered. */

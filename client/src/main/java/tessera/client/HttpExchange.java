@@ -65,6 +65,7 @@ final class HttpExchange {
     this.response =
         transport
             .http()
+            .client()
             .sendAsync(
                 request, BodyHandlers.ofByteArrayConsumer(it -> it.ifPresent(this::onDownloaded)));
     response

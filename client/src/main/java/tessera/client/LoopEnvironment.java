@@ -96,6 +96,11 @@ final class LoopEnvironment implements Environment, Session.Owner {
   }
 
   @Override
+  public void dropHttpConnections() {
+    transport.http().drop(nanos());
+  }
+
+  @Override
   public RandomGenerator random() {
     return ThreadLocalRandom.current();
   }

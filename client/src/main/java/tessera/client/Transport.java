@@ -3,7 +3,6 @@ package tessera.client;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -19,18 +18,14 @@ record Transport(
     Class<? extends SocketChannel> channelType,
     Supplier<String> token,
     boolean isSecure,
-    HttpClient http) {
+    HttpPool http) {
 
   static Transport of(
       Class<? extends SocketChannel> channelType,
       Supplier<String> token,
       boolean isSecure,
       @Nullable SSLContext trust) {
-    HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    if (trust != null) {
-      http.sslContext(trust);
-    }
-    return new Transport(channelType, token, isSecure, http.build());
+    return new Transport(channelType, token, isSecure, new HttpPool(trust));
   }
 
   /**
@@ -60,7 +55,8 @@ record Transport(
    * only if asked to.
    */
   SslHandler tlsTo(URI server) {
-    SSLEngine engine = http.sslContext().createSSLEngine(server.getHost(), server.getPort());
+    SSLEngine engine =
+        http.client().sslContext().createSSLEngine(server.getHost(), server.getPort());
     engine.setUseClientMode(true);
     SSLParameters parameters = engine.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");

@@ -80,6 +80,19 @@ final class AlwaysEndsTest {
   }
 
   @Test
+  void idleConnectionsThroughABalancerAreDroppedIfItsServerKeepsRefusing() {
+    var page = world.openBalancedSession().history("east", 0, 10);
+
+    while (world.httpDrops == 0 && world.millis < 5_000) {
+      world.next().fail("refused", "no_majority");
+    }
+    world.next().answer("'events':[]");
+
+    assertThat(world.httpDrops).isOne();
+    assertThat(page).isCompleted();
+  }
+
+  @Test
   void anAbandonedDownloadIsCancelled() {
     var unused = session.history("east", 0, 10);
     Request request = world.next();

@@ -115,6 +115,18 @@ final class FindingTheMajorityTest {
   }
 
   @Test
+  void noRetryIsSpentOnAnAddressThatHasFailedWhileTheLoadBalancerAnswers() {
+    Session session = world.openSessionThatReachesOnlyTheBalancer();
+    var unused = session.edit(Edit.on("east", "[]"));
+
+    while (world.millis < 25_000) {
+      long sinceMillis = world.millis;
+      world.next().fail("refused", "no_majority");
+      assertThat(world.millis - sinceMillis).as("the longest backoff").isLessThan(3_100);
+    }
+  }
+
+  @Test
   void aSessionReturnsToALoadBalancerThatWasDown() {
     world.server("s1").kill();
     Session session = world.openSessionThatReachesOnlyTheBalancer();

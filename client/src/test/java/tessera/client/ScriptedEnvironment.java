@@ -169,6 +169,7 @@ final class ScriptedEnvironment implements Environment {
   long clockErrorMillis;
   private long sleptMillis;
   int surveys;
+  int httpDrops;
 
   /** How often the supplier of tokens will throw. */
   int tokenFailures;
@@ -283,6 +284,11 @@ final class ScriptedEnvironment implements Environment {
   @Override
   public void schedule(long delayMillis, Runnable task) {
     timers.add(new Timer(millis + delayMillis, timersSet++, task));
+  }
+
+  @Override
+  public void dropHttpConnections() {
+    httpDrops++;
   }
 
   @Override
