@@ -239,7 +239,7 @@ final class WatchesTest {
 
     for (int turn = 0; turn < 40 && world.requests.isEmpty(); turn++) {
       var answer = new ServerMessage();
-      answer.ref = 1_000 + turn;
+      answer.ref = 1_000L + turn;
       socket.listener.onHttpAnswer(answer);
       world.pass(50);
     }
