@@ -12,8 +12,8 @@ Each library sent reverts by a small retry loop of its own, beside the path of e
 
 ## Fix
 
-In both libraries a revert is now an edit whose attempts go by HTTP, and the separate loops are gone. The server knows it by `toSeq` and `ifSeq`, and asks the board for its outcome before it gives any error. An empty revert is ordered and remembered too.
+In both libraries a revert is now an edit whose attempts go by HTTP, and the separate loops are gone. The server knows it by `toSeq` and `ifSeq`, and asks the board for its outcome before it gives any error. An empty revert is ordered and remembered too. One that has no time left to look for moves is refused; a record of clients under faults had caught it as `not_possible`.
 
 ## Test
 
-`OtherRequestsTest`, `other-requests.test.ts`, and `PastAndDiffsTest.aResendOfARevertGetsItsOutcomeWithoutItsStates`.
+`OtherRequestsTest`, `other-requests.test.ts`, `HttpApiTest.aRevertThatRunsOutOfTimeIsRefusedAndNotInvalid`, and `PastAndDiffsTest.aResendOfARevertGetsItsOutcomeWithoutItsStates`.

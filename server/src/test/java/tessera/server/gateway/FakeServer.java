@@ -24,12 +24,14 @@ import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.ServerHeap;
 import tessera.api.Service;
+import tessera.app.App;
 import tessera.app.StateHash;
 import tessera.base.Address;
 import tessera.base.MetricValues;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.base.WaitTracer;
+import tessera.jsondoc.JsonApp;
 import tessera.server.audit.AdminAction;
 import tessera.server.audit.AuditLog;
 import tessera.server.auth.Rights;
@@ -144,6 +146,11 @@ final class FakeServer implements Service, ServiceThread, AuditLog, AutoCloseabl
     lastTimeoutMillis = timeoutMillis;
     requests.add(request);
     behaviour.accept(request, reply);
+  }
+
+  @Override
+  public List<App> apps() {
+    return List.of(new JsonApp());
   }
 
   @Override

@@ -23,8 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Answer;
+import tessera.api.PastRequest;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.app.StateHash;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.json.ClientRequest;
 import tessera.server.testing.Await;
@@ -55,6 +57,25 @@ final class HttpApiTest {
     assertThat(new String(edit.parts().get(0).opsJson(), UTF_8))
         .isEqualTo("[{\"note\":\"é \\\" \\\\\",\"x\":1.50}]");
     assertThat(server.lastTimeoutMillis).isLessThanOrEqualTo(4_750);
+  }
+
+  @Test
+  void aRevertThatRunsOutOfTimeIsRefusedAndNotInvalid() throws Exception {
+    server.behaviour =
+        (request, reply) -> {
+          Answer answer = new Answer.Refused(Answer.Refused.Reason.OUT_OF_ORDER, "no outcome", 0);
+          if (request instanceof PastRequest.AtSeq at) {
+            byte[] state = ("[" + at.seq() + "]").getBytes(UTF_8);
+            answer = new Answer.Past("north", "json", at.seq(), StateHash.ZERO, 0, state, null);
+          }
+          Reply given = new Reply(answer, null);
+          CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS, server::execute)
+              .execute(() -> reply.accept(given));
+        };
+    String revert = "{'client':'c','n':1,'toSeq':1,'ifSeq':2,'timeoutMs':2400}";
+
+    assertThat(planner.send("POST", "/v1/boards/north/revert", revert).field("status"))
+        .isEqualTo("refused");
   }
 
   @Test

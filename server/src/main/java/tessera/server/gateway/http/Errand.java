@@ -44,6 +44,11 @@ final class Errand {
     action.accept(failure);
   }
 
+  /** Ends the errand with a refusal, after which its client may try again. */
+  void refuse(String why) {
+    fail(ServiceBridge.refusal(Answer.Refused.Reason.OVERLOADED, why));
+  }
+
   /** Goes on with the cluster's format. */
   void withFormat(Consumer<Integer> then) {
     exchange.charged(charge -> bridge.ask(Service::format, charge, step(then), this::fail));

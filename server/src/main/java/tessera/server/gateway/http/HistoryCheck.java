@@ -36,6 +36,9 @@ final class HistoryCheck {
   private final Change change;
   private final List<String> warnings = new ArrayList<>();
 
+  /** A revert is an edit, so a slow attempt must not make it invalid. */
+  private boolean refusesIfLate;
+
   HistoryCheck(Errand errand, Change change) {
     this.errand = errand;
     this.change = change;
@@ -52,6 +55,7 @@ final class HistoryCheck {
           "over 100,000 edits, or a loss or a restore, lie between, and may include moves");
       then.run();
     } else {
+      refusesIfLate = true;
       findMoves(Span.of(board, after, last), true, then);
     }
   }
@@ -111,7 +115,12 @@ final class HistoryCheck {
       then.run();
       return;
     } else if (errand.isHalfSpent()) {
-      giveUp.accept("the history of " + span.board() + " could not be read in time");
+      String why = "the history of " + span.board() + " could not be read in time";
+      if (refusesIfLate) {
+        errand.refuse(why + "; try again, perhaps with a longer timeoutMs");
+      } else {
+        giveUp.accept(why);
+      }
       return;
     }
     long open = PastRequest.OPEN;
