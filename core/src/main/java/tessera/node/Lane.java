@@ -206,7 +206,7 @@ public final class Lane {
           stack.identity(), directoryStack.mirror, stack.groups(), fencing.adoption);
       new GivenUpWrites(
               boardStack.boards, requests.directoryRequests::submit, stack.random(), stack.clock())
-          .start(stack.log());
+          .start(stack.log().hasGivenUpWrite());
     }
   }
 

@@ -14,7 +14,6 @@ import tessera.api.Report;
 import tessera.board.BoardTable;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
-import tessera.log.SegmentedLog;
 import tessera.runtime.Clock;
 
 /**
@@ -54,8 +53,8 @@ public final class GivenUpWrites {
   }
 
   /** Call this once the boards are recovered. A replica may outlast the image that it came from. */
-  public void start(SegmentedLog log) {
-    if (log.hasGivenUpWrite() || isAny(Group::hasGivenUpWrite)) {
+  public void start(boolean hasGivenUpImage) {
+    if (hasGivenUpImage || isAny(Group::hasGivenUpWrite)) {
       askLater();
     }
   }
