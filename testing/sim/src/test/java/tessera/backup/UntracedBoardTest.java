@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.CatalogRequest;
@@ -21,42 +23,70 @@ import tessera.sim.fleet.SimulatedOperator;
 final class UntracedBoardTest {
   private static final BackupRequest TRACE = new BackupRequest.Trace("old");
 
+  private enum Pass {
+    BEFORE_THE_CUT,
+    AFTER_THE_CUT
+  }
+
   private final SimulatedFleet fleet = SimulatedFleet.withSeed(1);
   private final SimulatedOperator operator = new SimulatedOperator(fleet, 1);
   private final SimulatedBoard old = fleet.createBoard("old", A, B, C);
   private final List<BackupManifest> taken = new ArrayList<>();
+  private Pass present = Pass.BEFORE_THE_CUT;
 
-  @Test
-  void aBoardWhoseTraceGetsNoAnswerIsNamedAsMissing() {
-    BackupManifest manifest = backUpWithTraces(new Answer.Unknown("no answer"));
+  @ParameterizedTest
+  @EnumSource(Pass.class)
+  void aBoardWhoseTraceGetsNoAnswerIsNamedAsMissing(Pass pass) {
+    BackupManifest manifest = backUpWithTraces(pass, new Answer.Unknown("no answer"));
 
     assertThat(manifest.boards()).map(it -> it.spec().name()).containsExactly("sound");
     assertThat(manifest.missing()).containsOnlyKeys("old");
     assertThat(manifest.describeMissing()).contains("gave up waiting for board old");
   }
 
-  @Test
-  void aServerThatHasNotHeardOfTheFormatIsAskedAgain() {
-    BackupManifest manifest = backUpWithTraces(Report.Provenance.UNKNOWN);
+  @ParameterizedTest
+  @EnumSource(Pass.class)
+  void aServerThatHasNotHeardOfTheFormatIsAskedAgain(Pass pass) {
+    BackupManifest manifest = backUpWithTraces(pass, Report.Provenance.UNKNOWN);
 
     assertThat(manifest.missing()).isEmpty();
     assertThat(manifest.origin().marksOf("old").isDeleted()).isTrue();
   }
 
-  @Test
-  void andTheBoardIsMissingIfThatDoesNotHelp() {
+  @ParameterizedTest
+  @EnumSource(Pass.class)
+  void andTheBoardIsMissingIfThatDoesNotHelp(Pass pass) {
     BackupManifest manifest =
-        backUpWithTraces(Report.Provenance.UNKNOWN, Report.Provenance.UNKNOWN);
+        backUpWithTraces(pass, Report.Provenance.UNKNOWN, Report.Provenance.UNKNOWN);
 
     assertThat(manifest.missing()).containsOnlyKeys("old");
   }
 
   @Test
   void aDeletedBoardThatIsPurgedAfterTheCutIsSavedAsDeleted() {
+    BackupManifest manifest = backUpAndPurgeBefore(new BackupRequest.ListServers());
+
+    assertThat(manifest.missing()).isEmpty();
+    assertThat(manifest.origin().marksOf("old").isDeleted()).isTrue();
+    assertThat(manifest.origin().marksOf("sound").isDeleted()).isFalse();
+  }
+
+  @Test
+  void oneThatIsPurgedBeforeItsFirstTraceIsNotSavedAsLive() {
+    BackupManifest manifest = backUpAndPurgeBefore(TRACE);
+
+    assertThat(manifest.missing()).isEmpty();
+    assertThat(manifest.boards())
+        .map(it -> it.spec().name())
+        .filteredOn(name -> !manifest.origin().marksOf(name).isDeleted())
+        .containsExactly("sound");
+  }
+
+  private BackupManifest backUpAndPurgeBefore(BackupRequest step) {
     var heldUp = new ArrayList<Runnable>();
     begin(
         (request, then) -> {
-          if (request instanceof BackupRequest.ListServers) {
+          if (request.equals(step) && heldUp.isEmpty()) {
             heldUp.add(() -> operator.ask(request, then));
           } else {
             operator.ask(request, then);
@@ -65,22 +95,17 @@ final class UntracedBoardTest {
     fleet.runUntil(() -> !heldUp.isEmpty());
     fleet.runUntil(fleet.requestDeletion(old, A)::isFinal);
     heldUp.forEach(Runnable::run);
-    BackupManifest manifest = finish();
-
-    assertThat(manifest.missing()).isEmpty();
-    assertThat(manifest.origin().marksOf("old").isDeleted()).isTrue();
-    assertThat(manifest.origin().marksOf("sound").isDeleted()).isFalse();
+    return finish();
   }
 
-  private BackupManifest backUpWithTraces(Answer... first) {
+  private BackupManifest backUpWithTraces(Pass pass, Answer... first) {
     var answers = new ArrayDeque<>(List.of(first));
     begin(
-        (request, then) ->
-            operator.ask(
-                request,
-                given ->
-                    then.accept(
-                        request.equals(TRACE) && !answers.isEmpty() ? answers.remove() : given)));
+        (request, then) -> {
+          present = request instanceof BackupRequest.ListServers ? Pass.AFTER_THE_CUT : present;
+          boolean isSpoilt = request.equals(TRACE) && present == pass && !answers.isEmpty();
+          operator.ask(request, given -> then.accept(isSpoilt ? answers.remove() : given));
+        });
     return finish();
   }
 
