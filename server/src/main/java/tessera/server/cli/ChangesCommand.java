@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
+import java.io.Flushable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +69,9 @@ public final class ChangesCommand implements Callable<Integer> {
 
   @Mixin RemoteOptions remote;
 
+  /** Without it, a loss of power could keep a cursor and lose the rows before it. */
+  Flushable outputSync = ChangesCommand::syncOutput;
+
   @Override
   public Integer call() throws InterruptedException {
     ObjectNode request = RemoteOptions.object().put("boards", boards).put("start", start);
@@ -120,6 +125,12 @@ public final class ChangesCommand implements Callable<Integer> {
     }
   }
 
+  private static void syncOutput() throws IOException {
+    if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+      FileDescriptor.out.sync();
+    }
+  }
+
   private @Nullable String storedCursor() {
     try {
       return cursorFile == null || Files.notExists(cursorFile)
@@ -139,6 +150,11 @@ public final class ChangesCommand implements Callable<Integer> {
       return;
     }
     Path partial = cursorFile.resolveSibling(cursorFile.getFileName() + ".partial");
+    try {
+      outputSync.flush();
+    } catch (IOException e) {
+      throw new StartupException("cannot sync the output, so the cursor stays where it was: " + e);
+    }
     try {
       Files.writeString(partial, cursor + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
       Files.move(partial, cursorFile, StandardCopyOption.ATOMIC_MOVE);
