@@ -12,7 +12,7 @@ Found by an independent test of the commands, on real servers without any fault.
 
 ## Fix
 
-`Renumbering` finds the names that mean another piece: those that gain a mark, and marked ones at another place. A diff marks them and rewrites their calls, so a copy now has its board's marks. A merge refuses any call that the other side has placed by such a name. States cannot tell a second renumbering from a new order of marked names, so that is refused too.
+`Renumbering` finds the names that mean another piece: those that gain a mark, and marked ones at another place. A diff marks them and rewrites their calls, so a copy now has its board's marks. A merge refuses any call that the other side has placed by such a name. A second renumbering [needs the history](merges-mistake-a-successor.md).
 
 ## Test
 

@@ -12,7 +12,7 @@ A large container is filled child by child, each operation repeats the path, and
 
 ## Fix
 
-`Steps` stops at twice the size of the two states and 1 MiB, and the answer is 413. A path is built only for a child that differs, and a value is written out only if it may fit.
+`Steps` stops at twice the size of the two states and 256 KiB, and the answer is 413. A path is built only for a child that differs, and a value is written out only if it may fit.
 
 ## Test
 

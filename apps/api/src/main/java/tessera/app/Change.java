@@ -30,7 +30,9 @@ public interface Change {
   /** Takes one board's operations of a move, and returns the harm by each item's title. */
   Map<String, Harm> harmTo(byte[] moveOpsJson, boolean isOwn);
 
-  /** Returns whether the merge has found items by their places, which edits may have shifted. */
+  /**
+   * Returns whether the merge has found items by places or names, which edits may have passed on.
+   */
   default boolean reliesOnPlaces() {
     return false;
   }

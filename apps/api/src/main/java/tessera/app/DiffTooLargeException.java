@@ -5,8 +5,8 @@ public final class DiffTooLargeException extends RuntimeException {
   DiffTooLargeException(long maxBytes) {
     super(
         "this diff would take over "
-            + (maxBytes >> 20)
-            + " MiB, which is far more than its two states; make the change in smaller parts, or"
+            + (maxBytes >> 10)
+            + " KiB, which is far more than its two states; make the change in smaller parts, or"
             + " use shorter names");
   }
 }

@@ -11,7 +11,7 @@ import java.util.List;
  * JSON libraries put a space after each comma and colon.
  */
 public final class Steps {
-  private static final int LEAST_TOTAL_BYTES = 1 << 20;
+  private static final int LEAST_TOTAL_BYTES = 1 << 18;
 
   private final int maxBytes;
   private final long maxTotalBytes;

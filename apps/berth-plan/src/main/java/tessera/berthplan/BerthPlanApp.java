@@ -95,22 +95,19 @@ public final class BerthPlanApp
   public Change overwrite(byte[] presentJson, byte[] toJson, int maxStepBytes) {
     Parser.Contents to = Parser.plan(toJson, "state", false);
     var unused = fill(new BerthPlan(), to);
-    return PlanChange.between(
-        Parser.plan(presentJson, "state", true),
-        to,
-        maxStepBytes,
-        (long) presentJson.length + toJson.length);
+    Parser.Contents present = Parser.plan(presentJson, "state", true);
+    long bytes = (long) presentJson.length + toJson.length;
+    return new PlanChange(present, to, PlanChange.Choices.NONE, maxStepBytes, bytes);
   }
 
   @Override
   public Change merge(byte[] fromJson, byte[] toJson, byte[] presentJson, int maxStepBytes) {
     Parser.Contents present = Parser.plan(presentJson, "state", true);
-    Parser.Contents merged =
+    var merge =
         new PlanMerge(
-                Parser.plan(fromJson, "state", true), Parser.plan(toJson, "state", true), present)
-            .result();
-    return PlanChange.between(
-        present, merged, maxStepBytes, (long) presentJson.length + toJson.length);
+            Parser.plan(fromJson, "state", true), Parser.plan(toJson, "state", true), present);
+    long bytes = (long) presentJson.length + toJson.length;
+    return new PlanChange(present, merge.result(), merge.choices(), maxStepBytes, bytes);
   }
 
   @Override

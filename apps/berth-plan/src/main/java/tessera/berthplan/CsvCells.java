@@ -22,7 +22,9 @@ final class CsvCells {
 
   /** Takes off the spaces that people and spreadsheets leave, the non-breaking ones too. */
   static String stripped(String cell) {
-    return cell.replace('\u00a0', ' ').strip();
+    String even = cell.replace('\u00a0', ' ');
+    int start = even.length() - even.stripLeading().length();
+    return cell.substring(start, start + even.strip().length());
   }
 
   /** Returns which of the {@link #COLUMNS} a heading names, or -1. */

@@ -32,9 +32,11 @@ final class CsvImport {
 
   private static final Pattern WINDOW = Pattern.compile("over \\[(-?\\d+), (-?\\d+)\\)$");
 
+  private static final String MOMENT = "\\d[-/.]\\d{1,2}[-/.]\\d{1,4}[T ]\\d{1,2}:\\d\\d";
+
   /** A start and an end in neighbouring cells. */
   private static final Pattern CELLS_OF_A_CALL =
-      Pattern.compile("\\d:\\d\\d[^,;\t|]{0,12}[,;\t|][^,;\t|]{8,20}\\d:\\d\\d");
+      Pattern.compile(MOMENT + "[^,;\t|]{0,12}[,;\t|]\\d{0,3}" + MOMENT);
 
   private final Parser.Contents present;
   private final CsvTable table;

@@ -100,6 +100,14 @@ final class CsvTimes {
    * @throws BadInputException unless it can mean only one moment. The message follows the value
    */
   static long secondsIn(String cell, Optional<ZoneId> zone) {
+    try {
+      return parse(cell, zone);
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new BadInputException("is not a valid time; " + EXAMPLE);
+    }
+  }
+
+  private static long parse(String cell, Optional<ZoneId> zone) {
     String text = CsvCells.stripped(cell).replaceAll("\\h+", " ").replace(" UTC", "Z");
     Matcher parts = DATE_AND_TIME.matcher(text);
     if (!looksLikeOne(text) || !parts.matches()) {

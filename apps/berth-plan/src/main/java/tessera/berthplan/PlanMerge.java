@@ -48,6 +48,23 @@ final class PlanMerge {
     return merged;
   }
 
+  PlanChange.Choices choices() {
+    return new PlanChange.Choices(reusedNamesChosenIn(to), reusedNamesChosenIn(present));
+  }
+
+  private Set<String> reusedNamesChosenIn(Parser.Contents plan) {
+    List<Call> placed = plan.calls().stream().filter(this::isNew).toList();
+    return PlanChange.titlesOf(reusedNamesOf(placed, BERTH), reusedNamesOf(placed, CRANE));
+  }
+
+  private List<Utf8Text> reusedNamesOf(List<Call> calls, EquipmentKind kind) {
+    var marked = new HashSet<>(from.reused(kind));
+    return calls.stream()
+        .flatMap(call -> call.pieces(kind).stream())
+        .filter(marked::remove)
+        .toList();
+  }
+
   private List<Call> calls() {
     var calls = new LinkedHashMap<Utf8Text, Call>();
     present.calls().forEach(call -> calls.put(call.id(), call));

@@ -10,10 +10,11 @@ import java.util.Set;
 
 /**
  * The names that may mean other berths, or other cranes, in one plan than in another. A mark does
- * not say how often its name has passed on, so a marked name at another place counts too.
+ * not say how often its name has passed on, so in a changed list all marked names are in doubt.
  *
- * @param toMark the names that a diff between the plans must mark as reused
- * @param doubtful those, and the names that lose their mark, which no edit can take off
+ * @param toMark the names that a diff must mark: new marks, and marked names of a changed list that
+ *     have another place or other calls
+ * @param doubtful those, and all other names that may have passed on
  */
 record Renumbering(EquipmentKind kind, Set<Utf8Text> toMark, Set<Utf8Text> doubtful) {
   static Renumbering between(Parser.Contents from, Parser.Contents to, EquipmentKind kind) {
@@ -24,18 +25,34 @@ record Renumbering(EquipmentKind kind, Set<Utf8Text> toMark, Set<Utf8Text> doubt
     Set<Utf8Text> toMark = new LinkedHashSet<>();
     Set<Utf8Text> doubtful = new HashSet<>();
     List<Utf8Text> names = to.names(kind);
+    boolean isRelisted = !names.equals(from.names(kind));
+    Set<Utf8Text> changedHands = isRelisted ? namesThatCallsChange(from, to, kind) : Set.of();
     for (int place = 0; place < names.size(); place++) {
       Utf8Text name = names.get(place);
-      if (wasMarked.contains(name)
-          ? oldPlaces.getOrDefault(name, -1) != place
-          : isMarked.contains(name)) {
+      boolean hasPassedAgain =
+          oldPlaces.getOrDefault(name, -1) != place || changedHands.contains(name);
+      if (wasMarked.contains(name) ? hasPassedAgain : isMarked.contains(name)) {
         toMark.add(name);
         doubtful.add(name);
-      } else if (wasMarked.contains(name) && !isMarked.contains(name)) {
+      } else if (wasMarked.contains(name) && (isRelisted || !isMarked.contains(name))) {
         doubtful.add(name);
       }
     }
     return new Renumbering(kind, toMark, doubtful);
+  }
+
+  private static Set<Utf8Text> namesThatCallsChange(
+      Parser.Contents from, Parser.Contents to, EquipmentKind kind) {
+    Map<Utf8Text, Call> before = PlanDiff.byId(from.calls());
+    var names = new HashSet<Utf8Text>();
+    for (Call call : to.calls()) {
+      Call old = before.get(call.id());
+      if (old != null && !old.pieces(kind).equals(call.pieces(kind))) {
+        names.addAll(old.pieces(kind));
+        names.addAll(call.pieces(kind));
+      }
+    }
+    return names;
   }
 
   boolean marksAPieceOf(Call call) {

@@ -41,6 +41,7 @@ final class SpreadsheetValues {
 
   private static final Pattern WITH_POINT = numberWith(",", "\\.");
   private static final Pattern WITH_COMMA = numberWith(".", ",");
+  private static final Pattern THOUSANDS = Pattern.compile("^([1-9]\\d{0,2})[.,](\\d{3})$");
   private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d{1,20})?E\\+\\d{2,3}");
 
   private static final Pattern TIME =
@@ -109,8 +110,10 @@ final class SpreadsheetValues {
 
   /** Returns whether the cell is the old text, as a spreadsheet or an editor may have saved it. */
   static boolean isSame(String old, String cell) {
+    // A spreadsheet does not give 20 three decimals by itself, so 20,000 is a change.
+    String meant = THOUSANDS.matcher(cell).replaceFirst("$1$2");
     return old.equals(cell)
-        || !Collections.disjoint(readingsOf(old), readingsOf(cell))
+        || !Collections.disjoint(readingsOf(old), readingsOf(meant))
         || cell.equals(new String(old.getBytes(UTF_8), WINDOWS));
   }
 
@@ -134,7 +137,7 @@ final class SpreadsheetValues {
 
   /** Evens out what differs between programs, and cannot be seen. */
   static String plain(String text) {
-    String lines = text.replace("\r\n", "\n").replace('\r', '\n');
+    String lines = text.replace("\r\n", "\n").replace('\r', '\n').replace('\u00a0', ' ');
     return CsvCells.stripped(
         UNSEEN.matcher(Normalizer.normalize(lines, Normalizer.Form.NFC)).replaceAll(""));
   }

@@ -243,6 +243,37 @@ final class CsvTest {
     }
   }
 
+  @Test
+  void aDamagedFileGivesAPlanOrAMessage() {
+    var random = new Random(1);
+    byte[] plan = app.withCsv(quay, CLEAN);
+    String marks = "0123459+-:./,;'\" \nTZE%";
+    int refused = 0;
+    for (int round = 0; round < 20_000; round++) {
+      var csv = new StringBuilder(CLEAN);
+      for (int i = random.nextInt(3); i >= 0; i--) {
+        int at = random.nextInt(csv.length() - 3);
+        csv.replace(at, at + random.nextInt(4), "" + marks.charAt(random.nextInt(marks.length())));
+      }
+      try {
+        app.withCsv(plan, csv.toString());
+      } catch (BadInputException e) {
+        assertThat(e).hasMessageStartingWith("row ");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, 19_999);
+  }
+
+  @Test
+  void plainChangesAreNeitherIgnoredNorRefused() {
+    byte[] plan = app.withCsv(quay, CLEAN);
+    String note = "\"Pilot 06:00, tugs arrive 07:00\nLate\"";
+    String csv = CLEAN.replace("Late,93", note + ",\"93,000\"").replace("b,Pet", "b\u00a0c,Pet");
+
+    assertThat(app.toCsv(app.withCsv(plan, csv))).contains(note, "93,000", "b\u00a0c,");
+  }
+
   private byte[] quayIn(String zone) {
     String init = "{'berths':['B1','B2'],'cranes':['C1','C2'],'timeZone':'" + zone + "'}";
     return app.create(init.replace('\'', '"').getBytes(UTF_8)).toJson();

@@ -113,6 +113,35 @@ final class PlanMergeTest {
     assertThat(cancelling.harmTo(away, true)).containsValue(Change.Harm.LOSES);
   }
 
+  @Test
+  void aMoveIsKnownByAnExchangedVesselAndByItsEquipment() {
+    String plan =
+        "{'berths':['1'],'cranes':[%s],'calls':{'a':{'id':'a','vessel':'%s','berth':'1','start':0,'end':1}}}";
+    byte[] present = app.create(bytes(plan.formatted("", "Borealis"))).toJson();
+    Change old = app.overwrite(present, bytes(plan.formatted("'C1'", "Aurora")), STEP_BYTES);
+
+    assertThat(old.harmTo(bytes("[{'op':'amend','id':'a','set':{'vessel':'Borealis'}}]"), false))
+        .containsValues(Change.Harm.DOUBLES, Change.Harm.LOSES);
+    assertThat(old.harmTo(bytes("[" + book("a", "1", 0) + "]"), false))
+        .containsValue(Change.Harm.LOSES);
+    assertThat(old.harmTo(bytes("[{'op':'equip','removeCranes':['C1']}]"), false))
+        .containsEntry("crane 'C1'", Change.Harm.DOUBLES);
+  }
+
+  @Test
+  void aSecondRenumberingIsSeenInTheListOrInTheHistory() {
+    String guard = "{'op':'equip','ifBerths':['2','3','4']";
+    byte[] from = edit(quay(), RENUMBER).toJson();
+    byte[] to = edit(edit(quay(), RENUMBER), guard + "}," + book("a", "2", 0)).toJson();
+    String longer = guard + ",'removeBerths':['2','3','4'],'addBerths':['2','3','4','5']}";
+    String swap = guard + ",'removeBerths':['2','3','4'],'addBerths':['2','3','4']}";
+
+    assertThatThrownBy(() -> merge(from, to, edit(edit(quay(), RENUMBER), longer)))
+        .isInstanceOf(ConflictException.class);
+    assertThat(app.merge(from, to, from, STEP_BYTES).shiftIn(bytes("[" + swap + "]"), false))
+        .isPresent();
+  }
+
   private State merge(byte[] from, byte[] to, State board) {
     for (byte[] step : app.merge(from, to, board.toJson(), STEP_BYTES).steps()) {
       assertThat(board.apply(step, ++seq)).isEmpty();

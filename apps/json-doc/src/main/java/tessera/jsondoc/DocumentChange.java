@@ -1,13 +1,16 @@
 package tessera.jsondoc;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tessera.app.Change;
+import tessera.app.StateHash;
 
 /**
  * A prepared change of a document. A document does not say what in it is a ship, so any write where
@@ -17,6 +20,7 @@ final class DocumentChange implements Change {
   private final List<byte[]> steps;
   private final boolean isGuarded;
   private final FixedPlaces places;
+  private final Set<StateHash> dropped = new HashSet<>();
   private @Nullable NavigableSet<String> written;
 
   DocumentChange(List<byte[]> steps, boolean isGuarded, FixedPlaces places) {
@@ -47,7 +51,9 @@ final class DocumentChange implements Change {
       if (op instanceof Op.Move move && isWritten(move.from(), true)) {
         harms.put(move.from().toString(), Harm.DOUBLES_OR_LOSES);
       }
-      if (!(op instanceof Op.Test) && isWritten(op.path(), !(op instanceof Op.Add))) {
+      boolean isDropped = op instanceof Op.Add add && dropped().contains(add.value().hash());
+      if (isDropped
+          || (!(op instanceof Op.Test) && isWritten(op.path(), !(op instanceof Op.Add)))) {
         harms.put(op.path().toString(), Harm.DOUBLES_OR_LOSES);
       }
     }
@@ -73,14 +79,25 @@ final class DocumentChange implements Change {
     return next != null && next.startsWith(path + "/");
   }
 
+  /** Returns the values that it removes, which may have been shifted since a move brought them. */
+  private Set<StateHash> dropped() {
+    var unused = written();
+    return dropped;
+  }
+
   private NavigableSet<String> written() {
     if (written == null) {
       written = new TreeSet<>();
       for (byte[] step : steps) {
+        Op previous = null;
         for (Op op : Parser.patch(step)) {
           if (!(op instanceof Op.Test)) {
             written.add(op.path().text());
           }
+          if (op instanceof Op.Remove && previous instanceof Op.Test test) {
+            dropped.add(test.value().hash());
+          }
+          previous = op;
         }
       }
     }

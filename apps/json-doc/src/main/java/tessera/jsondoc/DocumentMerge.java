@@ -56,6 +56,9 @@ final class DocumentMerge {
   }
 
   private Container mergeMembers(Container from, Container to, Container present) {
+    if (!tokens.isEmpty()) {
+      places.assumeUnreplaced(tokens);
+    }
     var names = new TreeSet<String>();
     from.forEachChild((name, unused) -> names.add(name));
     to.forEachChild((name, unused) -> names.add(name));
@@ -83,8 +86,14 @@ final class DocumentMerge {
     places.assume(tokens, end - 1, true);
     var merged = new ArrayList<>(present);
     for (int i = 0; i < end; i++) {
-      Value element = mergeChild(Integer.toString(i), from.get(i), to.get(i), present.get(i));
-      merged.set(i, requireNonNull(element));
+      if (!areEqual(from.get(i), to.get(i))) {
+        // An element is one unit, since replacing its members may have made it another.
+        if (!areEqual(from.get(i), present.get(i))) {
+          tokens.add(Integer.toString(i));
+          throw conflict("changed");
+        }
+        merged.set(i, to.get(i));
+      }
     }
     return merged;
   }

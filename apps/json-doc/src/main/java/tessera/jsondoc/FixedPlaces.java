@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** A tree of the arrays whose elements a merge has paired by index. */
+/** A tree of the arrays and objects that both sides of a merge have changed. */
 final class FixedPlaces {
   private static final int NOT_ASSUMED = -1;
 
@@ -28,6 +28,11 @@ final class FixedPlaces {
     node.bindsOwnEdits |= isInPlace;
   }
 
+  /** Notes that no other object may have been put in the place of this one. */
+  void assumeUnreplaced(List<String> object) {
+    assume(object, NOT_ASSUMED, false);
+  }
+
   boolean isEmpty() {
     return below.isEmpty() && lastIndex == NOT_ASSUMED;
   }
@@ -46,7 +51,8 @@ final class FixedPlaces {
   }
 
   private static Optional<String> shiftAt(Pointer place) {
-    return Optional.of("has changed " + place + ", which may have shifted an array's elements");
+    return Optional.of(
+        "has changed " + place + ", so something else may now be in the changed place");
   }
 
   private boolean shifts(Pointer place, boolean renumbers, boolean isOwn) {
@@ -58,7 +64,7 @@ final class FixedPlaces {
       }
       node = node.below.get(token);
     }
-    // What is left is a write of the whole array, or of something around it.
+    // What is left is a write of the whole container, or of something around it.
     return node != null && (!isOwn || node.bindsOwnEdits);
   }
 }

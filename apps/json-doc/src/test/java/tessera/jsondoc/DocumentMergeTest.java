@@ -150,6 +150,28 @@ final class DocumentMergeTest {
   }
 
   @Test
+  void aChangeLandsOnNoShipThatHasTakenAnothersPlace() {
+    String ships = "[{'vessel':'%s','cleared':%s}]";
+    byte[] from = bytes(ships.formatted("Borealis", true));
+    byte[] to = bytes(ships.formatted("Borealis", false));
+    String slot = "{'b5':{'vessel':'%s','cleared':%s}}";
+    byte[] taken = bytes(slot.formatted("Aurora", true));
+    Change change =
+        app.merge(
+            bytes(slot.formatted("Borealis", true)),
+            bytes(slot.formatted("Borealis", false)),
+            taken,
+            STEP_BYTES);
+
+    assertThatThrownBy(
+            () -> app.merge(from, to, bytes(ships.formatted("Aurora", true)), STEP_BYTES))
+        .hasMessage("\"/0\" has been changed since");
+    assertThat(change.shiftIn(bytes("[{'op':'replace','path':'/b5','value':{}}]"), false))
+        .isPresent();
+    assertThat(change.shiftIn(bytes("[{'op':'add','path':'/b5/eta','value':1}]"), false)).isEmpty();
+  }
+
+  @Test
   void anElementIsNotAppendedTwice() {
     assertThatThrownBy(
             () -> app.merge(bytes("['a']"), bytes("['a','b']"), bytes("['a','b']"), STEP_BYTES))

@@ -74,6 +74,9 @@ final class UndoAndApplyTest {
     assertThat(command("revert", "east", "--seq=1")).contains("Ship a", "two boards");
     assertThatThrownBy(() -> command("put", "west", west, "--yes"))
         .hasMessageContainingAll("Ship a", "from east", "no board");
+    command("copy", "east", "east-later", "--yes");
+    command("put", "east-later", east, "--yes");
+    assertThat(command("apply", "east-later")).contains("Ship a", "two boards");
     assertThat(callsOn("west")).containsExactly("a");
     command("put", "west", west, "--yes", "--force");
     assertThat(callsOn("west")).isEmpty();

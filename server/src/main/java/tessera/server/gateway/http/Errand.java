@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -22,6 +24,8 @@ import tessera.server.gateway.json.ResponseJson;
  * the last step may have an effect, so such a failure is never in doubt.
  */
 final class Errand {
+  private static final Logger LOG = LoggerFactory.getLogger(Errand.class);
+
   private final HttpRoutes.Exchange exchange;
   private final ServiceBridge bridge;
   private final long startNanos = System.nanoTime();
@@ -137,7 +141,33 @@ final class Errand {
 
   /** Does work on states of so many bytes, away from the event loop. */
   <T> void compute(long bytes, Supplier<T> work, Consumer<T> then) {
-    exchange.charged(unused -> bridge.compute(bytes, leftMillis(), work, step(then), this::fail));
+    exchange.charged(
+        unused ->
+            bridge.compute(bytes, leftMillis(), () -> contained(work), step(then), this::fail));
+  }
+
+  /** Such work changes nothing, so a bug in it need not stop the server as others do. */
+  private static <T> T contained(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (RequestDeniedException denial) {
+      throw denial;
+    } catch (RuntimeException bug) {
+      LOG.error("The work on a request has failed; please report this", bug);
+      throw notPossible("the server has failed on this input, and its log says why");
+    }
+  }
+
+  /** Goes on if the request may keep so many more bytes until it is answered. */
+  void keep(long bytes, Runnable then) {
+    exchange.charged(
+        charge -> {
+          if (charge.tryAdd(bytes)) {
+            then.run();
+          } else {
+            exchange.refuse(bridge.tooManyInFlight());
+          }
+        });
   }
 
   private <T> Consumer<T> step(Consumer<T> action) {

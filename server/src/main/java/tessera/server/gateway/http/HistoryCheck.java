@@ -35,6 +35,7 @@ final class HistoryCheck {
   private final Errand errand;
   private final Change change;
   private final List<String> warnings = new ArrayList<>();
+  private boolean isCharged;
 
   /** A revert is an edit, so a slow attempt must not make it invalid. */
   private boolean refusesIfLate;
@@ -56,20 +57,43 @@ final class HistoryCheck {
       then.run();
     } else {
       refusesIfLate = true;
-      findMoves(Span.of(board, after, last), true, then);
+      findMoves(new Moves(Span.of(board, after, last)), true, then);
     }
   }
 
   void findMoves(Span span, Runnable then) {
-    if (change.mayHalveMoves()) {
-      findMoves(span, false, then);
-    } else {
+    var moves = new Moves(span);
+    if (!change.mayHalveMoves()) {
       then.run();
+    } else if (span.isOwn() || span.after() <= 0) {
+      findMoves(moves, false, then);
+    } else {
+      addEarlierMoves(moves, () -> findMoves(moves, false, then));
     }
   }
 
-  private void findMoves(Span span, boolean countsAll, Runnable then) {
-    var moves = new Moves(span);
+  /** A ship that left before the change began may be in it too, as from an old file on a copy. */
+  private void addEarlierMoves(Moves moves, Runnable then) {
+    String board = moves.span.board();
+    long last = moves.span.after();
+    long after = Math.max(PastRequest.OPEN, last - PastRequest.Filter.MAX_EXAMINED);
+    var isUnread = new boolean[1];
+    walk(
+        Span.of(board, after, last),
+        true,
+        moves::add,
+        why -> isUnread[0] = after != PastRequest.OPEN,
+        () ->
+            walk(
+                Span.of(board, isUnread[0] ? PastRequest.OPEN : last, last),
+                true,
+                moves::add,
+                why -> {},
+                then));
+  }
+
+  private void findMoves(Moves moves, boolean countsAll, Runnable then) {
+    Span span = moves.span;
     walk(
         span,
         true,
@@ -99,7 +123,7 @@ final class HistoryCheck {
                           "edit %d of %s %s".formatted(edit.seq(), span.board(), what));
                     }),
         why -> {
-          throw Errand.notPossible(why + ", so an array's elements may have been shifted");
+          throw Errand.notPossible(why + ", so a place or a name may now mean something else");
         },
         then);
   }
@@ -110,7 +134,6 @@ final class HistoryCheck {
       Consumer<Event.Edit> visit,
       Consumer<String> onUnread,
       Runnable then) {
-    Consumer<String> giveUp = onUnread.andThen(unused -> then.run());
     if (span.after() >= span.last()) {
       then.run();
       return;
@@ -119,10 +142,24 @@ final class HistoryCheck {
       if (refusesIfLate) {
         errand.refuse(why + "; try again, perhaps with a longer timeoutMs");
       } else {
-        giveUp.accept(why);
+        onUnread.accept(why);
+        then.run();
       }
       return;
     }
+    long unpaid = isCharged ? 0 : stepBytes();
+    isCharged = true;
+    // The change stays in memory for as long as the history takes.
+    errand.keep(unpaid, () -> readPage(span, isMovesOnly, visit, onUnread, then));
+  }
+
+  private void readPage(
+      Span span,
+      boolean isMovesOnly,
+      Consumer<Event.Edit> visit,
+      Consumer<String> onUnread,
+      Runnable then) {
+    Consumer<String> giveUp = onUnread.andThen(unused -> then.run());
     long open = PastRequest.OPEN;
     errand.askUnlessGone(
         new PastRequest.Filter(
@@ -147,8 +184,11 @@ final class HistoryCheck {
   private long workOn(List<Event.Edit> edits) {
     return edits.isEmpty()
         ? 0
-        : edits.stream().mapToLong(it -> it.opsJson().length).sum()
-            + change.steps().stream().mapToLong(it -> it.length).sum();
+        : edits.stream().mapToLong(it -> it.opsJson().length).sum() + stepBytes();
+  }
+
+  private long stepBytes() {
+    return change.steps().stream().mapToLong(it -> it.length).sum();
   }
 
   /** The harm to each item, by the last move of it. */
@@ -171,6 +211,9 @@ final class HistoryCheck {
           .forEach(
               (item, harm) -> {
                 harms.remove(item);
+                if (move.seq() <= span.after() && harm != Change.Harm.DOUBLES) {
+                  return; // The user has seen what such a move brought, and means to cancel it.
+                }
                 if (harm != Change.Harm.NONE && harms.size() < MAX_WARNINGS) {
                   harms.put(item, describe(move, item, harm));
                 } else {

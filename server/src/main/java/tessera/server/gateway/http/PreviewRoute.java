@@ -96,7 +96,7 @@ final class PreviewRoute {
           var origin = new CopyOrigin(past.board(), past.seq(), CopyOrigin.NEVER);
           states.compute(
               past.app(),
-              past.stateJson().length,
+              StateComparer.weightOf(past.stateJson()),
               app -> {
                 byte[] empty = app.create("{}".getBytes(UTF_8)).toJson();
                 List<byte[]> steps = app.diff(empty, past.stateJson(), MAX_STEP_BYTES);

@@ -22,6 +22,9 @@ import tessera.server.gateway.json.RequestDeniedException;
 
 /** The steps of an {@link Errand} that read whole states, and have their app compare them. */
 record StateComparer(Errand errand, RequestValidator bearer) {
+  private static final int BYTES_PER_VALUE = 20;
+  private static final int MAX_VALUES = 1 << 18;
+
   /** Reads the present state if {@code seq} is absent. */
   void read(String board, long seq, Consumer<Answer.Past> then) {
     errand.ask(bearer.stateOf(board, seq, ABSENT), Answer.Past.class, then);
@@ -53,7 +56,7 @@ record StateComparer(Errand errand, RequestValidator bearer) {
   void overwrite(Answer.Past from, byte[] toJson, Consumer<Change> then) {
     compute(
         from.app(),
-        (long) from.stateJson().length + toJson.length,
+        weightOf(from.stateJson()) + weightOf(toJson),
         app -> app.overwrite(from.stateJson(), toJson, MAX_STEP_BYTES),
         then);
   }
@@ -73,7 +76,7 @@ record StateComparer(Errand errand, RequestValidator bearer) {
           byte[] toJson = ofSameApp(present, to).stateJson();
           compute(
               present.app(),
-              (long) fromJson.length + toJson.length + present.stateJson().length,
+              weightOf(fromJson) + weightOf(toJson) + weightOf(present.stateJson()),
               app -> {
                 try {
                   return app.merge(fromJson, toJson, present.stateJson(), MAX_STEP_BYTES);
@@ -92,6 +95,15 @@ record StateComparer(Errand errand, RequestValidator bearer) {
         MergingApp.class,
         "diffs",
         app -> errand.compute(bytes, () -> judging(() -> work.apply(app)), then));
+  }
+
+  /** A parsed value of one digit takes as much heap as a long text, so values count too. */
+  static long weightOf(byte[] json) {
+    int commas = 0;
+    for (int i = 0; i < json.length && commas < MAX_VALUES; i++) {
+      commas += json[i] == ',' ? 1 : 0;
+    }
+    return json.length + (long) BYTES_PER_VALUE * commas;
   }
 
   private static Answer.Past ofSameApp(Answer.Past one, Answer.Past other) {
