@@ -150,7 +150,7 @@ Format 13 adds these:
 
 | where | what |
 | --- | --- |
-| The directory | A rival's mark that it has edits of its own, a restore's mark that it is a trial, and the strangers that a recovery records with its id. A repeated restore adds to the old cluster's addresses. An offered deletion can carry the commits that it owes. |
+| The directory | A rival's mark that it has edits of its own, a restore's time and its mark that it is a trial, and the strangers that a recovery records with its id. A repeated restore adds to the old cluster's addresses. An offered deletion can carry the commits that it owes. |
 | A lane | The cluster's id at its latest change, the time of its last edit, and when it left each ancestor. Servers tell each other the first two when they meet. |
 | The built-in apps | A patch's `add` obeys `ifAbsent`. A guarded `equip` may remove and add a name that the plan has. |
 | A board's era | Its id joins its two oldest eras instead of leaving one out. |

@@ -9,7 +9,7 @@ import tessera.base.ClusterId;
  *
  * @param source the cluster that its backup was taken of, or 0 if that is not known
  * @param replaces whether the operator has said that this cluster takes that one's place
- * @param founded the time of its own founding, in seconds
+ * @param founded the time of the restore in seconds, or before format 14 that of its founding
  * @param isTrial true if the operator has said that this cluster must never stop that one. It is
  *     left out otherwise, and before format 14
  */

@@ -1,5 +1,7 @@
 package tessera.backup;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,6 +13,7 @@ import tessera.api.BoardSpec;
 import tessera.api.RecoveredName;
 import tessera.api.Report;
 import tessera.app.App;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.RestoreUpload;
 import tessera.control.fleet.CreateBoardHandler;
@@ -116,13 +119,17 @@ public final class BackupRequestHandler {
     }
   }
 
-  public void succeed(BackupRequest.Succeed request, long deadlineNanos, Consumer<Answer> answer) {
+  public void succeed(
+      BackupRequest.Succeed request, long wallMillis, long deadlineNanos, Consumer<Answer> answer) {
     directory.submit(
         new DirectoryChange.Succeed(
             request.source(),
             request.replaces(),
             request.servers(),
-            request.isTrial() ? true : null),
+            request.isTrial() ? true : null,
+            mirror.directory().format() >= Formats.CONTESTED_SIDES
+                ? MILLISECONDS.toSeconds(wallMillis)
+                : null),
         deadlineNanos,
         outcome -> answer.accept(toAnswer(DirectoryApp.NAME, outcome)));
   }

@@ -926,9 +926,13 @@ public final class Directory implements State, StreamedState, EraAware {
     }
     boolean didReplace = known != null && isRepeated && known.replaces();
     boolean isTrial = change.isTrial() != null || (known != null && isRepeated && known.yields());
+    long seconds =
+        known != null && isRepeated
+            ? known.founded()
+            : requireNonNullElse(change.seconds(), founded());
     header =
         header.with(
-            new Succession(change.source(), didReplace || change.replaces(), founded(), isTrial));
+            new Succession(change.source(), didReplace || change.replaces(), seconds, isTrial));
     // Another backup of that cluster may lack some of its addresses, or all.
     boolean keepsFormer = isRepeated && format() >= Formats.CONTESTED_SIDES;
     setFormerServers(

@@ -27,6 +27,7 @@ import tessera.base.Address;
 import tessera.base.ClusterId;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
+import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.Adoption;
 import tessera.discovery.ClusterCheck;
@@ -352,7 +353,16 @@ public final class Meetings implements ClusterCheck.Fencing {
         fence.rivals(),
         uptime.millis(),
         succession(),
-        activity);
+        activity,
+        members());
+  }
+
+  private List<Address> members() {
+    Directory copy = mirror.directory();
+    return copy.roster().servers().stream()
+        .flatMap(member -> Stream.ofNullable(copy.position(member.host())))
+        .map(position -> position.server().address())
+        .toList();
   }
 
   private static boolean isTrial(Report.Introduction other) {
@@ -395,7 +405,7 @@ public final class Meetings implements ClusterCheck.Fencing {
     }
     if (own.yields() || (theirs.works() && ourServers.stream().allMatch(Standing::contests))) {
       fence.raise(theirs.working(true));
-    } else if (ownEdits.areOnSource(other)) {
+    } else if (ownEdits.areOnSource(other, own)) {
       fence.raise(theirs.contesting(true));
     }
   }
@@ -461,6 +471,13 @@ public final class Meetings implements ClusterCheck.Fencing {
       } else if (hasGivenWayUnasked(other, ourServers) && ownEdits.areUnderOtherId(other)) {
         fence.raise(theirs.contesting(true));
       }
+    }
+    // A fence that rested on one server would end with that server's disk.
+    if (isForeign && fences(theirs) && other.members() != null && lanes.own() == 0) {
+      other.members().stream()
+          .filter(member -> fence.rivals().stream().noneMatch(it -> it.address().equals(member)))
+          .filter(member -> !member.equals(self.address()))
+          .forEach(member -> meetAnew(member, theirs.cluster().id()));
     }
   }
 

@@ -14,6 +14,7 @@ import tessera.api.Report.Introduction.Activity;
 import tessera.api.Request;
 import tessera.api.Siblings;
 import tessera.api.Standing;
+import tessera.api.Succession;
 import tessera.base.ClusterId;
 import tessera.base.Formats;
 import tessera.base.ServerId;
@@ -176,9 +177,8 @@ public final class OwnEdits {
   }
 
   /** Whether a server of the backup's cluster has confirmed an edit since the restore began. */
-  boolean areOnSource(Report.Introduction other) {
-    long foundedMillis = SECONDS.toMillis(mirror.directory().founded());
-    return hasConfirmedWithin(clock.wallMillis() - foundedMillis, other);
+  boolean areOnSource(Report.Introduction other, Succession own) {
+    return hasConfirmedWithin(clock.wallMillis() - SECONDS.toMillis(own.founded()), other);
   }
 
   private boolean hasConfirmedWithin(long millis, Report.Introduction other) {

@@ -41,6 +41,7 @@ final class Host {
   private final CreateBoardHandler creations;
   private final BackupRequestHandler backups;
   private final BoardDescriber describer;
+  private final Clock clock;
 
   /** Is built on the parts of the first lane. */
   Host(
@@ -53,7 +54,7 @@ final class Host {
       Surveys surveys,
       DirectoryRecovery recovery,
       BoardResolver resolver) {
-    Clock clock = stack.clock();
+    this.clock = stack.clock();
     BoardTable boards = boardStack.boards;
     TimeoutQueue deadlines = boardStack.deadlines;
     DirectoryMirror mirror = directoryStack.mirror;
@@ -134,7 +135,7 @@ final class Host {
     } else if (request instanceof BackupRequest.Enter enter) {
       backups.enter(enter, deadlineNanos, answer);
     } else if (request instanceof BackupRequest.Succeed succeed) {
-      backups.succeed(succeed, deadlineNanos, answer);
+      backups.succeed(succeed, clock.wallMillis(), deadlineNanos, answer);
     } else if (request instanceof BackupRequest.Retire retire) {
       backups.retire(retire, deadlineNanos, answer);
     } else if (request instanceof Command.Describe describe) {

@@ -273,6 +273,39 @@ final class SuccessionTest {
     assertThat(roll.addresses()).hasSize(NEW.size() + (replaces ? OLD.size() : 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {11, 12, 13})
+  void oneNewDiskInTheRestoredClusterLiftsNoFence(int wiped) {
+    machines.cutOff(11, 12, 13);
+    restoreOn(NEW, true, false);
+    machines.runSeconds(5);
+    machines.heal();
+    machines.runSeconds(15);
+
+    NEW.forEach(number -> machines.get(number).kill());
+    machines.startEmpty(NEW, wiped);
+    machines.runSeconds(20);
+
+    assertFenced(OLD);
+  }
+
+  @Test
+  void aStandbyThatWasFoundedLongAgoReplacesAnEarlierRestoreOfTheSameFile() {
+    machines.startEmpty(THIRD, 21, 22, 23);
+    assertThat(machines.get(21).init()).isEqualTo(FOUNDED);
+    machines.runSeconds(5);
+    OLD.forEach(number -> machines.get(number).kill());
+    restoreOn(SEEDS, true, false);
+    machines.runSeconds(5);
+
+    machines.get(21).ask(new Request.FoundCluster(BEGIN_RESTORE, ClusterId.lineageOf(source)));
+    machines.get(21).ask(new BackupRequest.Succeed(source, true, ADDRESSES));
+    machines.runSeconds(15);
+
+    assertFenced(SEEDS);
+    assertThat(machines.get(21).isFenced()).isFalse();
+  }
+
   @Test
   void aClusterThatWasNotRestoredFromTheBackupReplacesNobody() {
     machines.startEmpty(NEW, 11, 12, 13);

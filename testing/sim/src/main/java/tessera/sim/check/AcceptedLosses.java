@@ -100,9 +100,9 @@ public final class AcceptedLosses implements Observer {
    * as happens when it recovers from a disk that was declared lost, or from an old disk of a
    * survivor. Its deliveries are then hidden from the checkers.
    */
-  public boolean isOnLostOrder(ReplicaId copy, Roster believed, long position, long seq) {
+  public boolean isOnLostOrder(ReplicaId copy, int era, long position, long seq) {
     for (Fork fork : order(copy.group()).forks) {
-      if (believed.era() < fork.era
+      if (era < fork.era
           && (!fork.survivors.contains(copy.server())
               || writesBeforeSpoiling.getOrDefault(copy.server(), 0) > fork.writesBefore)
           && (position > fork.position || seq > fork.seq)) {
@@ -210,6 +210,7 @@ public final class AcceptedLosses implements Observer {
 
   @Override
   public void onRetired(ReplicaId copy, Roster installed) {
+    onLostOrder.remove(copy); // An empty replica may be opened under the same id.
     order(copy.group()).positions.remove(copy.server());
   }
 

@@ -90,6 +90,9 @@ final class InstalledRosters implements Observer {
    */
   private final Map<Holder, Integer> declaredLostIn = new HashMap<>();
 
+  /** The same for good, since an old disk may bring that log back. */
+  private final Map<Holder, Integer> onceDeclaredLostIn = new HashMap<>();
+
   /** The replicas whose log is older than the one that their era goes on from. */
   private final Set<ReplicaId> olderThanSource = new HashSet<>();
 
@@ -125,6 +128,9 @@ final class InstalledRosters implements Observer {
 
   @Override
   public void onDiskSpoiled(ServerId server) {
+    onceDeclaredLostIn.entrySet().stream()
+        .filter(lost -> lost.getKey().server().equals(server))
+        .forEach(lost -> declaredLostIn.put(lost.getKey(), lost.getValue()));
     spoiled.computeIfAbsent(server, unused -> new TreeSet<>()).add(writesOf(server).size());
     rememberedEpochs.keySet().removeIf(holder -> holder.server().equals(server));
     forcedRosters.forEach(
@@ -282,6 +288,7 @@ final class InstalledRosters implements Observer {
     if (wasDeclaredLost(copy)) {
       // A replica that learns of the loss and retires in one turn is never seen to believe it.
       declaredLostIn.putIfAbsent(holder, copy.incarnation());
+      onceDeclaredLostIn.putIfAbsent(holder, copy.incarnation());
     }
     Installation next = installations.get(new Link(copy.group(), installed.epoch() + 1));
     if (next != null

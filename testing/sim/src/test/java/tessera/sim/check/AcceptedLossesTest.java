@@ -94,8 +94,8 @@ class AcceptedLossesTest {
   void aReplicaOfTheLostOrderMustNotGoBackToWork() {
     forced(A, B);
     goOn(2);
-    assertThat(losses.isOnLostOrder(copy(A), copy(A).roster(), 1, 0)).isFalse();
-    assertThat(losses.isOnLostOrder(copy(A), copy(A).roster(), 2, 0)).isTrue();
+    assertThat(losses.isOnLostOrder(copy(A), copy(A).roster().era(), 1, 0)).isFalse();
+    assertThat(losses.isOnLostOrder(copy(A), copy(A).roster().era(), 2, 0)).isTrue();
     assertThatThrownBy(() -> tell(each -> each.onStatus(copy(A), Group.Status.MEMBER)))
         .hasMessageContaining("does not come back");
   }
