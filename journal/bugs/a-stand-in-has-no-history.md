@@ -12,7 +12,7 @@ A stand-in copied nothing while a majority seemed to have the history. It counte
 
 ## Fix
 
-A stand-in [always copies](../decisions/who-has-the-history.md), in the background. It hurries unless `Group.holdingOf` says that a majority is whole, which an empty or silent member never is.
+A stand-in [always copies](../decisions/who-has-the-history.md), in the background. It hurries unless `Group.holdingOf` says that a majority is whole, which an empty or silent member never is. The dry run of `accept-loss` names the boards of which no survivor has the whole history.
 
 ## Cost
 
@@ -20,4 +20,4 @@ A lost zone's history is copied onto the survivors, up to 70% of their room.
 
 ## Test
 
-`StandInTest.aShortAbsenceCopiesOnlyTheEditsThatWereMissed`, and `LastHistories`.
+`StandInTest.aShortAbsenceCopiesOnlyTheEditsThatWereMissed`, `HistoryWithoutMajorityTest.theDryRunOfTheLossWarnsOfThatGap`, and `LastHistories`.

@@ -62,6 +62,18 @@ final class HistoryWithoutMajorityTest extends HistoryScenario {
   }
 
   @Test
+  void theDryRunOfTheLossWarnsOfThatGap() {
+    giveASnapshotToG();
+    fleet.crash(D);
+    fleet.restart(H);
+    fleet.runFor(ofSeconds(15));
+
+    assertThat(ask(new Command.AcceptLoss(List.of(D, E, F), board.name(), false)))
+        .asString()
+        .contains("No survivor of " + board.name() + " has the whole history");
+  }
+
+  @Test
   void thatGapIsFilledFromTheKeptCopyOfAServerThatReturns() {
     giveASnapshotToG();
     long skipped = board.on(G).seq();
