@@ -210,8 +210,7 @@ final class LossPlan {
     if (!isListed) {
       withoutLists.add(board.name());
     }
-    if (sources.stream()
-        .allMatch(it -> it.copying() != null && it.copying().contains(it.server()))) {
+    if (sources.stream().allMatch(it -> isCopying(it) || it.seq() < best.seq())) {
       withPartialHistory.add(board.name());
     }
     boards.add(board);
@@ -230,6 +229,10 @@ final class LossPlan {
         && listed.isStartedBy(issue.starter())
         && listed.continues(issue.sourceEra())
         && listed.servers().equals(issue.survivors());
+  }
+
+  private static boolean isCopying(Report.Replica replica) {
+    return replica.copying() != null && replica.copying().contains(replica.server());
   }
 
   private void writeOff(StalledBoard stall) {
