@@ -15,6 +15,7 @@ import static tessera.sim.fleet.SimulatedFleet.I;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,10 +94,12 @@ class HalfMoveListTest extends MovesAcrossLossScenario {
     edit("within", D, east, west);
     var operator = new SimulatedOperator(fleet, 1);
     var traces = new ArrayDeque<Runnable>();
+    var isCut = new AtomicBoolean();
     List<BackupArchive> taken =
         BackupOfFleet.begin(
             (request, answer) -> {
-              if (request instanceof BackupRequest.Trace) {
+              isCut.compareAndSet(false, request instanceof BackupRequest.ListServers);
+              if (isCut.get() && request instanceof BackupRequest.Trace) {
                 traces.add(() -> operator.ask(request, answer));
               } else {
                 operator.ask(request, answer);

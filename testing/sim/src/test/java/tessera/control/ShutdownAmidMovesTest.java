@@ -41,8 +41,14 @@ final class ShutdownAmidMovesTest extends FleetScenario {
       withExceptions = Violation.class)
   @WithoutFrontLogs("It slows only the lanes' own disks")
   void noMoveIsAbortedBesideVerySlowDisks() {
-    stopAmidMoves(D, 0, 600);
+    // About half of such stops abort no move.
+    for (ServerId leaver : List.of(D, E, F, G, H, B)) {
+      stopAmidMoves(leaver, 0, 600);
+      requireThatNoMoveWasAborted();
+    }
+  }
 
+  private void requireThatNoMoveWasAborted() {
     List<Answer> aborted =
         edits.stream()
             .map(Submission::lastAnswer)

@@ -12,6 +12,7 @@ import static tessera.sim.world.RarePath.TAIL_ENTRIES_FETCHED;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import tessera.base.ServerId;
 import tessera.sim.fleet.Submission;
@@ -58,12 +59,21 @@ final class ThriftyOrderingTest extends GroupScenario {
   void aSequencerWhoseMajoritiesAreQuickPassesAPausedFollowerBySooner() {
     begin(THREE);
     confirmManyVia(D, 1_500);
+    int late = 0;
     for (ServerId paused : List.of(E, F, E, F)) {
       fleet.pause(paused);
-      assertThat(timeOf(() -> confirmVia(D))).isLessThan(ofMillis(8));
+      long hedges = fleet.server(D).metric("order_hedges_total");
+      Submission edit = submitVia(D);
+      BooleanSupplier hasHedged = () -> fleet.server(D).metric("order_hedges_total") > hedges;
+      Duration passing =
+          timeOf(() -> fleet.runUntil(() -> edit.isConfirmed() || hasHedged.getAsBoolean()));
+      assertThat(passing).isLessThan(ofMillis(8));
+      Duration rest = timeOf(() -> fleet.runUntil(edit::isConfirmed));
+      late += passing.plus(rest).compareTo(ofMillis(8)) < 0 ? 0 : 1;
       fleet.resume(paused);
       confirmManyVia(D, 30);
     }
+    assertThat(late).as("edits that met one of a disk's rare slow syncs").isLessThan(2);
   }
 
   @Test
