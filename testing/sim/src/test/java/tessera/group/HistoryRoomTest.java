@@ -176,7 +176,8 @@ final class HistoryRoomTest extends HistoryScenario {
     beginWithALongHistory();
     makeHistory();
     cutToAFraction(2, D);
-    assertThat(oldestStateOn(D)).isPositive();
+    assertThat(fleet.server(D).metric("archive_edits_cut_total")).isPositive();
+    assertThat(oldestStateOn(D)).as("a peer answers in its place").isZero();
     makeHistory();
 
     // Either peer may give the snapshot.
