@@ -12,11 +12,11 @@ A server chose the revision of the marks when it read the request, so a late cop
 
 ## Fix
 
-Every such change names [a revision](../decisions/revisions.md), which the board or the directory compares in its own order. A server that has yet to join now refuses these requests, where it had said that `requireAt` needs an upgrade.
+Every such change names [a revision](../decisions/revisions.md), which the board or the directory compares in its own order. The audit log has such a copy as `overtaken`; at first it said `done`. A server that has yet to join now refuses these requests, where it had said that `requireAt` needs an upgrade.
 
 ## Test
 
-`LateCopySwarmTest` fails on most of its 100 seeds without the guard. `PausedServerTest` has real sockets. `OtherRequestsTest`, `other-requests.test.ts` and `RequestGuardsTest` cover the clients.
+`LateCopySwarmTest` fails on most of its 100 seeds without the guard. Its seed 57 once failed with the guard too: the simulator let minutes lapse for the replicas, but not for the request that waited in a paused server. It now counts them for both. `PausedServerTest` has real sockets. `OtherRequestsTest`, `other-requests.test.ts` and `RequestGuardsTest` cover the clients.
 
 ## What is left
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.client.ScriptedEnvironment.Request;
 
 /** The requests that are not plain edits have the guards that edits have. */
@@ -166,6 +167,26 @@ final class OtherRequestsTest {
     var read = session.readAtLeast("east", 0);
     assertThat(next().number("atLeast")).isEqualTo(2);
     assertThat(read).isNotDone();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the same version in the same text may come from either read",
+      withExceptions = AssertionError.class)
+  void aVersionFromBeforeALaterReadKeepsItsEra() {
+    for (String era : List.of("0", RESTORED)) {
+      var unused = session.read("east");
+      next().answer("'board':'east','seq':3,'era':'" + era + "'");
+    }
+
+    assertThat(eraSentWith(2)).isEqualTo("0@3");
+  }
+
+  @Test
+  void aStoredVersionIsSentWithTheEraThatItsUserNames() {
+    var unused = session.edit(Edit.on("east", "[{\"ifVersion\":2}]").seenIn("east", "0"));
+
+    assertThat(next().text()).contains("\"era\":\"0@");
   }
 
   /** Has the edit rejected as {@code changed}. */

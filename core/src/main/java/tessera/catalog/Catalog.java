@@ -8,6 +8,7 @@ import tessera.api.Answer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
+import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Sending;
 import tessera.api.Siblings;
@@ -112,8 +113,8 @@ public final class Catalog {
 
   /** Does the same for a change, from format 14 on. */
   public void change(
-      CatalogRequest.Change change, Sending sending, long deadlineNanos, Consumer<Answer> answer) {
-    new MarkChange(change, resolver, directory, fleet, deadlines, deadlineNanos, answer)
+      CatalogRequest.Change change, Sending sending, long deadlineNanos, Consumer<Reply> reply) {
+    new MarkChange(change, resolver, directory, fleet, deadlines, deadlineNanos, reply)
         .begin(sending);
   }
 
@@ -122,7 +123,8 @@ public final class Catalog {
     if (mirror.directory().format() < Formats.BOARD_MARKS) {
       answer.accept(notFinalized(request));
     } else if (request instanceof CatalogRequest.Change change) {
-      new MarkChange(change, resolver, directory, fleet, deadlines, deadlineNanos, answer)
+      Consumer<Reply> reply = given -> answer.accept(given.answer());
+      new MarkChange(change, resolver, directory, fleet, deadlines, deadlineNanos, reply)
           .beginUnguarded();
     } else if (request instanceof CatalogRequest.Changes changes) {
       feeds.submit(changes, deadlineNanos, answer);

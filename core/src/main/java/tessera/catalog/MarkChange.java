@@ -9,6 +9,7 @@ import tessera.api.BoardMarks;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
+import tessera.api.Reply;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.api.Sending;
@@ -41,6 +42,7 @@ final class MarkChange {
   private final TimeoutQueue deadlines;
   private final long deadlineNanos;
   private final Consumer<Answer> answer;
+  private boolean isOvertaken;
 
   MarkChange(
       CatalogRequest.Change change,
@@ -49,14 +51,14 @@ final class MarkChange {
       FleetCalls fleet,
       TimeoutQueue deadlines,
       long deadlineNanos,
-      Consumer<Answer> answer) {
+      Consumer<Reply> reply) {
     this.change = change;
     this.resolver = resolver;
     this.directory = directory;
     this.fleet = fleet;
     this.deadlines = deadlines;
     this.deadlineNanos = deadlineNanos;
-    this.answer = answer;
+    this.answer = given -> reply.accept(new Reply(given, null, false, isOvertaken));
   }
 
   void begin(Sending sending) {
@@ -136,29 +138,40 @@ final class MarkChange {
   }
 
   private void onSet(Answer given) {
+    isOvertaken =
+        given instanceof CatalogAnswer.Marks now
+            && !change.applyTo(now.marks()).saysSameAs(now.marks());
     if (given.equals(CatalogRequest.SetMarks.OVERTAKEN)) {
       beginUnguarded();
     } else if (given instanceof CatalogAnswer.Marks set
         && change instanceof CatalogRequest.SetDeleted order) {
       awaitMoves(order, set);
-    } else if (given instanceof CatalogAnswer.Marks && change instanceof CatalogRequest.Retain) {
-      showRetention();
+    } else if (given instanceof CatalogAnswer.Marks
+        && change instanceof CatalogRequest.Retain retain) {
+      showRetention(retain);
     } else {
       answer.accept(given);
     }
   }
 
   /** Reads what a change of the retention has led to. It is made, so it cannot be refused. */
-  private void showRetention() {
+  private void showRetention(CatalogRequest.Retain retain) {
     resolver.submit(
         change.board(),
         new Request.Retention(change.board(), 0),
         deadlineNanos,
-        reply ->
+        reply -> {
+          if (reply.answer() instanceof Report.Retention now) {
+            isOvertaken =
+                retain.requireAt() == null
+                    ? retain.days() != now.retainDays()
+                    : retain.requireAt() != (now.requireAt() != null);
+            answer.accept(now);
+          } else {
             answer.accept(
-                reply.answer() instanceof Report.Retention
-                    ? reply.answer()
-                    : new Answer.Unknown("the retention was set, but cannot be shown: ask again")));
+                new Answer.Unknown("the retention was set, but cannot be shown: ask again"));
+          }
+        });
   }
 
   /** A deleted board gets no new holds, so its state is final once it has none. */

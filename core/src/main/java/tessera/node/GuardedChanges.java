@@ -8,6 +8,7 @@ import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.KeptCopyName;
+import tessera.api.Reply;
 import tessera.api.Request;
 import tessera.api.Sending;
 import tessera.base.Formats;
@@ -27,7 +28,8 @@ record GuardedChanges(
           Answer.Invalid.Reason.NOT_POSSIBLE, "revisions need `tessera upgrade finalize`");
 
   /** Returns true if it answers the request, and false if that must take its ordinary path. */
-  boolean take(Request request, Sending sending, long deadlineNanos, Consumer<Answer> answer) {
+  boolean take(Request request, Sending sending, long deadlineNanos, Consumer<Reply> reply) {
+    Consumer<Answer> answer = given -> reply.accept(new Reply(given, null));
     boolean hasRevisions = inspector.cluster() != 0 && inspector.hasFormat(Formats.REVISIONS);
     boolean isForCopy = CopyRouter.includes(request);
     CatalogRequest.Change change = changeIn(request);
@@ -39,7 +41,7 @@ record GuardedChanges(
       // The client has the revision from a server that knows of the upgrade.
       answer.accept(RoutingRefusals.catchingUp(NOT_FINALIZED.message()));
     } else if (hasRevisions && change != null && !KeptCopyName.matches(change.board())) {
-      catalog.change(change, sending, deadlineNanos, answer);
+      catalog.change(change, sending, deadlineNanos, reply);
     } else if (hasRevisions && request instanceof Command.Order order && !isForCopy) {
       submit(order, sending, deadlineNanos, answer);
     } else if ((change != null || request instanceof Command.Order || isRescue(request))

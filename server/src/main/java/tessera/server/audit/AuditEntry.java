@@ -11,7 +11,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param id is the same in the entries for a request and for its outcome
  * @param at the time on the server's clock, in Unix milliseconds
  * @param server the server that took the request
- * @param status {@link #REQUESTED}, or an outcome: done, exists, or the reason why it was invalid
+ * @param status {@link #REQUESTED}, or an outcome: done, exists, overtaken, or the reason why it
+ *     was invalid
  * @param command see {@link AdminAction#command}
  */
 @JsonIgnoreProperties(ignoreUnknown = true)

@@ -197,7 +197,7 @@ public final class ReplicatedAuditLog implements AuditLog {
     entry.openAttempts++;
     Consumer<Reply> recording =
         given -> {
-          onAnswer(action, entry, given.answer());
+          onAnswer(action, entry, given);
           reply.accept(given);
         };
     if (entry.endOffset <= durableOffset) {
@@ -237,7 +237,8 @@ public final class ReplicatedAuditLog implements AuditLog {
   /**
    * A refusal or a timeout is no outcome: the client retries, and an earlier try may yet succeed.
    */
-  private void onAnswer(AdminAction action, Requested entry, Answer answer) {
+  private void onAnswer(AdminAction action, Requested entry, Reply reply) {
+    Answer answer = reply.answer();
     entry.openAttempts--;
     entry.mayHaveActed |= answer instanceof Answer.Unknown;
     if (answer instanceof Answer.Refused || answer instanceof Answer.Unknown) {
@@ -250,6 +251,8 @@ public final class ReplicatedAuditLog implements AuditLog {
       onNoEffect(action, entry, invalid.reason().name().toLowerCase(Locale.ROOT));
     } else if (answer.equals(new Answer.Created(false))) {
       onNoEffect(action, entry, "exists");
+    } else if (reply.isOvertaken()) {
+      onNoEffect(action, entry, "overtaken");
     } else if (!DONE.equals(entry.outcome)) {
       entry.outcome = DONE;
       append(entry.id, action, DONE);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.server.testing.Await;
 import tessera.server.testing.Http;
 import tessera.server.testing.RawSocket;
 import tessera.server.testing.Socket;
@@ -101,6 +102,16 @@ final class PausedServerTest {
       assertThat(http.insist("GET", "/v1/boards/quay", "").json().at("/labels/stage").asString())
           .isEqualTo("final");
       assertThat(http.insist("GET", "/v1/boards/back", "").code()).isEqualTo(200);
+
+      // A proxy has held these since the boards were new.
+      http.insist("PUT", "/v1/boards/quay/retention?revision=1", "{'retainDays':1}");
+      http.insist("PATCH", "/v1/boards/quay/labels?revision=1", "{'stage':'draft'}");
+      http.insist("DELETE", "/v1/boards/back?revision=1", "");
+      assertThat(http.insist("GET", "/v1/boards/back", "").code()).isEqualTo(200);
+      Await.until(
+          "the audit log says that none of them stands",
+          () ->
+              cluster.command("audit").lines().filter(it -> it.contains("overtaken")).count() == 3);
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.BoardMarks;
 import tessera.api.CatalogAnswer;
@@ -148,6 +149,22 @@ class UndeletionTest extends FleetScenario {
     fleet.runFor(Duration.ofSeconds(6));
 
     confirm(board, D);
+    assertThat(isNotedDeleted()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells such a copy from a new request",
+      withExceptions = AssertionError.class)
+  void aDelayedCopyWithoutARevisionUndoesNothing() {
+    begin(1, 7);
+    fleet.createBoard("north", D, E, F);
+    var deletion = new CatalogRequest.SetDeleted("north", true, false);
+    ask(deletion, E);
+    setDeleted("north", false, E);
+
+    ask(deletion, D);
+
     assertThat(isNotedDeleted()).isFalse();
   }
 

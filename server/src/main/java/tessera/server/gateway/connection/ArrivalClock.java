@@ -102,7 +102,12 @@ public final class ArrivalClock {
    */
   LongSupplier newAgeMeter() {
     long sinceNanos = waitedMillis() > 0 ? arrivalNanos() : ticker.nanoTime();
-    return () -> NANOSECONDS.toMillis(ticker.nanoTime() - sinceNanos);
+    // The monotonic clock stops while a machine is suspended.
+    long sinceMillis = System.currentTimeMillis();
+    return () ->
+        Math.max(
+            NANOSECONDS.toMillis(ticker.nanoTime() - sinceNanos),
+            System.currentTimeMillis() - sinceMillis);
   }
 
   /** Returns the handler for one connection. It must come before any that decodes. */

@@ -70,6 +70,7 @@ final class SimulatedLane {
   private final BatchingPolicy batching;
   private SimulatedServer server;
   private long startNanos;
+  private long lapsedNanos;
   private long busyUntilNanos;
   private long timerNanos;
   private long wakeNanos = Clock.NEVER;
@@ -138,6 +139,11 @@ final class SimulatedLane {
    */
   OptionalLong stamp() {
     return stalls.newStamper().stamp(world.nanos() - startNanos, server.wallMillis());
+  }
+
+  /** Returns the time as the gateway counts it, for which lapses are real too. */
+  long gatewayNanos() {
+    return world.nanos() + lapsedNanos;
   }
 
   Lane node() {
@@ -216,6 +222,7 @@ final class SimulatedLane {
 
   /** Advances the process's monotonic clock. */
   void lapse(long nanos) {
+    lapsedNanos += nanos;
     if (clockStoppedNanos == Clock.NEVER) {
       startNanos -= nanos;
     }

@@ -108,6 +108,7 @@ class LateCopySwarmTest {
       fleet.runFor(Duration.ofNanos(swarm.durationNanos()));
       nemesis.stop();
       isOver = true;
+      nemesis.finishOrders();
       fleet.runUntil(() -> underWay == 0);
       fleet.runFor(Duration.ofSeconds(20));
 
