@@ -100,6 +100,7 @@ write could destroy the batches before it. Such a batch is now written into a co
 ## What it costs
 
 - Damage to the last 200 ms of the front log after a crash counts for all groups of the busy lanes. A segment's manifest limits it to some.
+  A write could list the ledgers of the one before it, but the last has no successor, and that is the one that a loss of power spoils. Its own list would need a second sector in the other file, and so a second sync.
 - A batch of a busy log holds up to 100 ms of changes, so a bad sector that takes a manifest with it reaches more groups.
 - A lane's folder that is put back alone from a busy moment now counts as damaged, where it passed for old.
 - Each byte is written twice, but without most of the padding. The files take up to 16 MiB.

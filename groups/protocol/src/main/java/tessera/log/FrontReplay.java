@@ -36,6 +36,7 @@ final class FrontReplay {
   private boolean isLossProven;
   private boolean hasBadSectors;
   private boolean mayHideWrite;
+  private boolean areFilesMissing;
 
   /** Returns the replay for a log that needs nothing from the front log. */
   static FrontReplay empty() {
@@ -56,6 +57,7 @@ final class FrontReplay {
     if (named != Front.NO_WRITE) {
       replay.isLossProven =
           !replay.assemble(files, named, log, end) || !replay.parse(log, end, serial, reader);
+      replay.areFilesMissing = files.segments().isEmpty();
       replay.hasBadSectors =
           replay.isLossProven
               ? files.segments().stream().anyMatch(it -> !files.unreadableSectors(it).isEmpty())
@@ -163,6 +165,11 @@ final class FrontReplay {
   /** Returns whether a last write may be hidden, and a later start may find more. */
   boolean hasBadSectors() {
     return hasBadSectors;
+  }
+
+  /** Returns whether the files are needed and all gone, so that somebody may put them back. */
+  boolean areFilesMissing() {
+    return areFilesMissing;
   }
 
   /** Returns whether the first batch is here as it was closed, with this end if that is known. */

@@ -172,6 +172,7 @@ public final class SegmentedLog implements Log {
     List<Long> bad = scanner.unreadableFrom(isDamageNew ? 0 : keptEnd, tail.segmentBytes());
     return (isDamageNew && hasImages())
         || scanner.frontReplay().hasBadSectors()
+        || scanner.frontReplay().areFilesMissing()
         || (hasMetFlaw
             && scanner.syncedBatches() > 0
             && bad.stream().anyMatch(sector -> sector < tail.position()));

@@ -18,15 +18,15 @@ import tessera.api.Command;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.log.Log;
-import tessera.sim.WithoutFrontLogs;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.world.OfflineLog;
 import tessera.sim.world.SimulatedArchive.ReadErrors;
+import tessera.sim.world.SimulatedDisk;
 
-@WithoutFrontLogs("It finds the edits to spoil by their places in the segments")
 final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   @Test
   void theEditsThatTheSurvivorCouldNotReadBecomeAKeptCopy() {
@@ -74,6 +74,31 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
     recoverSectors();
 
     requireEditsInCopy(40);
+  }
+
+  @Test
+  void alsoIfThatWriteWasOneOfTheFrontLog() {
+    FleetLayout layout = FleetLayout.of(6).withSmallSettings().withOrdinaryLog();
+    fleet = SimulatedFleet.unchecked(SimulatedFleet.worldWithFrontLogs(2), layout);
+    fleet.expectRivalOrders();
+    fleet.foundCluster();
+    fleet.createBoard("north", D, E, F);
+    fleet.crash(D);
+    await(() -> add("first", F) instanceof Answer.Confirmed);
+    for (int i = 0; i < 40; i++) {
+      assertThat(add("berth" + i, F)).isInstanceOf(Answer.Confirmed.class);
+    }
+    fleet.crash(E, F);
+    SimulatedDisk front = fleet.server(F).folder().front().orElseThrow();
+    front.spoilContent(0.9, 1);
+    acceptTheLoss();
+    assertThat(stateOf("north", F)).doesNotContain("berth39");
+
+    front.recoverSectors();
+    recoverSectors();
+
+    assertThat(keptStatesOf("north", A)).singleElement().asString().contains("berth39");
+    requireEditsInCopy(41);
   }
 
   @ParameterizedTest
@@ -157,7 +182,8 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
     fleet.runFor(NOTICED);
     fleet.runUntil(fleet.planner("ines").via(F).submit(north)::isConfirmed);
     fleet.crash(E, F);
-    fleet.server(F).disk().spoilLastWrite();
+    fleet.server(F).disk().spoilTornWrite(); // A checkpoint may have followed the edit at once.
+    fleet.server(F).disk().spoilLastSyncedWrite();
   }
 
   private SimulatedBoard beginWithAHistory() {
@@ -195,6 +221,7 @@ final class RecoveredSectorsAfterLossTest extends TwoSidesScenario {
   private void loseEditsToBadSectors() {
     for (int i = 0; i < 40; i++) {
       assertThat(add("berth" + i, F)).isInstanceOf(Answer.Confirmed.class);
+      fleet.runFor(Duration.ofMillis(200)); // So each has a batch of its own.
     }
     fleet.runFor(NOTICED);
     fleet.crash(D, E, F);

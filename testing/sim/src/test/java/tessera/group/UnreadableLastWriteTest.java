@@ -11,9 +11,12 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
 import tessera.sim.world.SimulatedDisk;
 
@@ -50,6 +53,27 @@ final class UnreadableLastWriteTest extends HistoryScenario {
     restart(List.of(D, E), SimulatedDisk::flipBitInLastWrite);
 
     assertStuck(D, E, F);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a write of the front log does not list the boards of the one before it",
+      withExceptions = Violation.class)
+  void anIdleBoardAlsoGoesOnIfThoseWritesAreOfTheFrontLog() {
+    fleet = new SimulatedFleet(SimulatedFleet.worldWithFrontLogs(7), THREE);
+    board = fleet.createBoard("north-quay", D, E, F);
+    SimulatedBoard idle = fleet.createBoard("south-quay", D, E, F);
+    fleet.runFor(AGES);
+    confirmManyVia(D, 20);
+    MEMBERS.forEach(fleet::crash);
+    MEMBERS.forEach(
+        it -> fleet.server(it).spoilFront("an unreadable", SimulatedDisk::spoilLastWrite));
+    MEMBERS.forEach(fleet::restart);
+
+    Submission edit = fleet.planner("ines").via(D).submit(idle);
+    fleet.runFor(AGES);
+
+    Violation.require(edit.isConfirmed(), "damage stops only the boards that it hits", "%s", edit);
   }
 
   @Test

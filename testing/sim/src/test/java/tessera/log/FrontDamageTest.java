@@ -48,6 +48,23 @@ final class FrontDamageTest {
   }
 
   @Test
+  void filesThatOneStartHasLackedCanBePutBack() {
+    rig.cutPower();
+    SimulatedDisk.Image away = rig.front.image();
+    rig.front.wipe();
+    rig.start().runFor(SECONDS.toNanos(1));
+    assertThat(lane.ledger().wasDamaged()).isTrue();
+    assertThat(rig.front.segments()).as("the files of a new front log").hasSize(2);
+
+    rig.cutPower();
+    rig.front.restore(away);
+    rig.start();
+
+    assertThat(imaged().wasDamaged()).isFalse();
+    assertThat(replay(imaged())).isEqualTo(lane.appended);
+  }
+
+  @Test
   void theFilesOfAnEarlierProcessAreDamage() {
     SimulatedDisk.Image earlier = rig.front.image();
     rig.kill();

@@ -14,11 +14,12 @@ import tessera.sim.world.SimulatedServer;
 final class UnreadableWrites {
   private UnreadableWrites() {}
 
-  /** The sectors stay bad, and nobody helps. */
+  /** The sectors stay bad, as does one more anywhere in the front log, and nobody helps. */
   static void onOneDisk(FaultContext context, SimulatedServer victim) {
     if (!context.isFounding() && context.disks.allowsDamaging(victim.id())) {
       cutPower(List.of(victim));
       change(context, victim, "spoil the last write", SimulatedDisk::spoilLastWrite);
+      victim.folder().front().ifPresent(SimulatedDisk::spoilAnySector);
       context.later(context.outage(), victim::start);
     }
   }

@@ -663,11 +663,23 @@ public final class SimulatedDisk implements Disk {
     return used.subList((int) Math.ceil(from * used.size()), (int) Math.ceil(to * used.size()));
   }
 
+  /** Makes any one sector unreadable, whether or not it has been written. */
+  public void spoilAnySector() {
+    if (!files.isEmpty()) {
+      long segment = segments().get(random.nextInt(files.size()));
+      spoilSector(segment, random.nextInt(sizeOf(segment)));
+    }
+  }
+
   /** Makes sectors of the last write unreadable, whether it was torn or synced. */
   public void spoilLastWrite() {
     if (!spoilTornWrite()) {
-      spoilSome(lastWrite);
+      spoilLastSyncedWrite();
     }
+  }
+
+  public void spoilLastSyncedWrite() {
+    spoilSome(lastWrite);
   }
 
   /** Makes sectors of the last write unreadable if it was torn, and returns whether it was. */

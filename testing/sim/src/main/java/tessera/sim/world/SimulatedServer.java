@@ -346,7 +346,15 @@ public final class SimulatedServer {
     Runnable exit =
         () -> {
           if (leaving.equals(process)) {
+            boolean needsFront =
+                lanes().stream()
+                    .map(lane -> lane.node().stack().log())
+                    .anyMatch(log -> !log.seal() || log.hasImages());
             crash();
+            if (!needsFront && world.nanos() % 2 == 0) {
+              // No check excuses this, since a sealed log has promised to do without the files.
+              folder.front().ifPresent(SimulatedDisk::wipe);
+            }
             onExit.run();
           }
         };
