@@ -25,6 +25,7 @@ final class LineageTest {
   @MethodSource("moments")
   void aCurrentDiskKeepsItsLineage(int micros) {
     long lineage = lane.lineage.id();
+    lane.disk.garbleEveryTornWrite();
     rig.kill();
     rig.start();
     assertThat(lane.metric("log_replayed_batches_total")).isPositive();
