@@ -16,6 +16,6 @@ Carrying the names in `ForceDirectory` would have put them on one survivor, and 
 
 ## Test
 
-`UnlistedServersTest.theWaitOutlastsTheServerThatTookTheCommand`, `RecoveryRulesTest.noListOrEndThatWasMadeWithoutAStrangerDropsIt`, and the random `DirectoryLoss`, which now pauses the asked server.
+`UnlistedServersTest.theWaitOutlastsTheServerThatTookTheCommand`, `RecoveryRulesTest.noListOrEndThatWasMadeWithoutAStrangerDropsIt`, both of which fail without the fix. The random `DirectoryLoss` now pauses the asked server and checks the wait too, but 360 seeds did not catch the old code, because some other server nearly always remembers the asked one.
 
 The reproduction of the race waited for a moment at which the survivor's log lacked the name. There is none now, so it was rerun without that step.

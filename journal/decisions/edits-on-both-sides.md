@@ -19,7 +19,7 @@ Two things must still hold. A stray server without edits stops nobody, and a ser
 | **Each lane logs the cluster's id before its first change under that id, and remembers when it last confirmed an edit.** | Chosen. |
 
 The id settles the question for a recovered, restored or second cluster. Its record precedes the edit in the same log, so a sole survivor that crashes cannot have one without the other. A change counts when it is admitted, even if it is then rejected.
-Only the servers that took the request have that record, and they may be silent at the meeting. So a recovered directory that serves with two or more members always counts as changed.
+Only the servers that took the request have that record, and they may be silent at the meeting. So a recovered directory that serves with two or more members always counts as changed. A restored cluster must not, since an unused drill would stop the real one. Its servers look at their replicas instead.
 
 An ancestor's edits count if it confirmed them after the recovery. It says how long ago its last one was, and the descendant knows how long ago it left. Both are durations, so the two clocks need not agree.
 The first version kept them in memory, and a restart of either side then hid the edits. They are now logged as times of the server's own wall clock. The ancestor does so at most once a second, and only while it misses a server, because otherwise a lightly loaded lane would pay a second sync for each edit.
@@ -45,5 +45,5 @@ Making a flag mandatory would break every existing script, among them those that
 
 - Under one directory, a board's latest era still goes on whatever the lost servers have confirmed since. That is the operator's command and no ranking, as is `restore --replace`.
 - A wall clock that is set forward during a restart makes the ancestor's last edit look older, and the descendant may then serve, as the command has said.
-- A restored cluster's change is known only to the servers that took it. While all of those are down, the old cluster may serve.
+- A label or a deletion on a restored cluster is known only to the servers that took it. While all of those are down, the old cluster may serve.
 - Both sides serve until they meet.

@@ -18,7 +18,10 @@ import tessera.api.Succession;
 import tessera.base.ClusterId;
 import tessera.base.Formats;
 import tessera.base.ServerId;
+import tessera.board.Board;
+import tessera.board.BoardTable;
 import tessera.directory.Directory;
+import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
 import tessera.directory.FleetPosition;
 import tessera.discovery.Adoption;
@@ -44,6 +47,7 @@ public final class OwnEdits {
   private final Siblings<OwnEdits> lanes;
   private final Adoption adoption;
   private final DirectoryMirror mirror;
+  private final BoardTable boards;
   private final BooleanSupplier missesNeighbour;
   private final Clock clock;
   private final ActivityRecord record;
@@ -53,12 +57,14 @@ public final class OwnEdits {
       Siblings<OwnEdits> lanes,
       Adoption adoption,
       DirectoryMirror mirror,
+      BoardTable boards,
       BooleanSupplier missesNeighbour,
       Log log,
       Clock clock) {
     this.lanes = lanes;
     this.adoption = adoption;
     this.mirror = mirror;
+    this.boards = boards;
     this.missesNeighbour = missesNeighbour;
     this.clock = clock;
     this.record = new ActivityRecord(log, clock);
@@ -143,7 +149,18 @@ public final class OwnEdits {
                     isTurnedAway)));
   }
 
+  /** The servers that took a restored cluster's changes may be down, but its replicas show them. */
   private Activity ofThisLane() {
+    if (record.changedIn() != adoption.cluster().id()
+        && mirror.directory().isRestored()
+        && !mirror.directory().isRestoring()
+        && adoption.cluster().equals(mirror.directory().clusterId())
+        && adoption.cluster().generation() == 0
+        && boards.all().stream()
+            .filter(it -> !it.group().id().equals(DirectoryApp.GROUP))
+            .anyMatch(Board::isChangedSinceRestore)) {
+      noteChange();
+    }
     return new Activity(
         Stream.of(record.changedIn()).filter(this::isOwn).toList(),
         record.millisSinceConfirming(),

@@ -66,6 +66,7 @@ final class Fencing {
             siblings.map(lane -> lane.ownEdits),
             adoption,
             mirror,
+            boards,
             () -> !stack.liveness().unusable().isEmpty(),
             log,
             clock);

@@ -156,6 +156,19 @@ final class SuccessionTest {
   }
 
   @Test
+  void aRestoredClustersEditCountsWhileTheServerThatTookItIsDown() {
+    OLD.forEach(number -> machines.get(number).kill());
+    restoreOn(NEW, false, false);
+    assertThat(machines.get(11).book("north", "new")).isInstanceOf(Answer.Confirmed.class);
+    machines.get(11).kill();
+
+    machines.restart(1, 2, 3, 4, 5, 6);
+    machines.runSeconds(20);
+
+    assertFenced(OLD);
+  }
+
+  @Test
   void aRestoreWithoutChangesGivesWayToADirectoryThatWorks() {
     machines.cutOff(11, 12, 13);
     begin(NEW, new BackupRequest.Succeed(source, false, ADDRESSES), 11, 12, 13);
