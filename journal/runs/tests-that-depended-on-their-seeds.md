@@ -7,3 +7,5 @@ Raising the format to 14 changed the simulator's random draws, and some scenario
 | `ThriftyOrderingTest.aSequencerWhoseMajoritiesAreQuickPassesAPausedFollowerBySooner` | It fails on 2 of 16 seeds. | In the trace of seed 3 the sequencer passed the paused follower by after 5.0 ms, and the other follower then drew one of the simulated disk's rare slow syncs, of 4.9 ms. The test counted both against its 8 ms. | Every hedge must still come within 8 ms, and so must three of the four confirmations. |
 | `ShutdownAmidMovesTest.noMoveIsAbortedBesideVerySlowDisks`, which is expected to fail | It passes on 5 of 16 seeds. | One clean stop shows the known bug only about every second time. | It stops six different servers, and so is stricter. |
 | `CollapseTest.aMachineThatCannotReadAllItsDatagramsRejoinsBeforeItsCodeIsWarm` | It passes on all 16. | At `f509b86f` it ended with 285 waiting edits on its own seed, against a limit of 50. The cause has not been traced. Later commits pass on seeds 1 to 16. | None. It is a lead for the work on overload. |
+| `BackupSwarmTest`, seed 3 | It passes. | A backup now reads each retention before its cut, and so can meet a board that is in doubt. That read has always been refused there like a default read, and the backup repeats it. `TrueHolds` did not list it among the requests that may be. | It is listed. The board must still have held a move. |
+| `ShutdownAmidMovesTest.noMoveFailsWhenItsCoordinatorStops` | It passes on 24 seeds. | At `ca4b5539` one move of 120 was aborted on its own seed, as in the known bug with slower disks. Later commits pass on seeds 1 to 12. | None. |
