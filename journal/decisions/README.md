@@ -34,6 +34,7 @@
 - [Dropping live upgrades from format 11](dropping-format-11.md)
 - [The time of an edit](edit-times.md)
 - [Who sends an edit that is in the browser's store](edits-in-shared-tabs.md)
+- [No rank takes confirmed edits out of service](edits-on-both-sides.md)
 - [The replay log of a user's app has every call](exact-replay.md)
 - [Exactly once: when may a board forget an outcome?](exactly-once.md)
 - [Only 64 servers keep the whole directory](excerpts.md)
@@ -41,11 +42,13 @@
 - [A failed read is not data](failed-reads.md)
 - [How the benchmark injects faults and judges the results](faults-from-outside.md)
 - [The feed's cursor lists every board, and one replica judges each place](feed-of-changes.md)
+- [A read as of a time first moves the board's time past it](fencing-a-moment.md)
 - [Cascading view changes when CPU is short](flush-storms.md)
 - [What changed in each format](format-history.md)
 - [Detecting changes to the wire and disk formats](format-versions.md)
 - [Which `unknown` a minority may answer](former-rosters-in-a-minority.md)
 - [One durable write for a whole server](front-log.md)
+- [A write that is given up ends the era](given-up-writes.md)
 - [Guarding the names that an edit uses](guarding-names.md)
 - [Graceful shutdown on SIGTERM](handing-over.md)
 - [History is taken back from kept copies](history-from-kept-copies.md)
@@ -85,6 +88,7 @@
 - [Nothing is redone after a loss](nothing-is-redone.md)
 - [One command has the directory issue the eras](one-command-issues-the-eras.md)
 - [Retries happen at one level](one-level-of-retries.md)
+- [One path for all of a client's requests](one-path-for-all-requests.md)
 - [Showing several lanes as one server](one-server-of-many-lanes.md)
 - [Optimistic edits in the browser client](optimistic-rebase.md)
 - [Ordering messages: multicast, forwarding to the sequencer, or a rotating token](ordering.md)
@@ -113,6 +117,8 @@
 - [Two members restart together beside a dead third](restart-together.md)
 - [Pausing between the syncs of a busy log](resting-log.md)
 - [A budget for clients' retries](retry-budget.md)
+- [Revisions guard the changes that are not edits](revisions.md)
+- [A full disk stops edits, and cuts no history](room-for-history.md)
 - [Changing which servers hold a board](roster-changes.md)
 - [Model checking roster changes with Spin](roster-model.md)
 - [Forwarding requests: when an edit is refused, and when its outcome is unknown](routing.md)
@@ -135,6 +141,7 @@
 - [A view change waits only for a quorum](stragglers.md)
 - [Surveying every replica before a loss is accepted](surveying-before-a-loss.md)
 - [The fence: what happens when two directories meet](the-fence.md)
+- [Undo and apply are three-way merges, prepared by a server](three-way-merges.md)
 - [Sending at once only what someone is waiting for](thrifty-ordering.md)
 - [The directory does not reserve its servers](tokens-after-creation.md)
 - [Balancing sequencers by load, and skipping membership work for routine messages](tokens-and-steps.md)
@@ -156,7 +163,8 @@
 - [A view that could never be installed](views-that-never-install.md)
 - [When a watcher is told of a stall](watch-status.md)
 - [Recoveries and foundings that no server can tell apart](what-no-server-can-tell.md)
-- [Who has the whole history](who-has-the-history.md)
+- [The replica that lacks old edits asks its peers](where-a-history-begins.md)
+- [One function says who has a board's history, and a stand-in always copies](who-has-the-history.md)
 - [Keeping a corrupted state from spreading to other replicas](witnesses.md)
 - [Working around a sick server](work-around-a-sick-server.md)
 - [Wrong clocks: what may a board make irreversible?](wrong-clocks.md)

@@ -157,3 +157,4 @@ Format 13 adds these:
 | A history | The edits that it has cut, in its state. The answer that a replica has an unconfirmed record of missing edits. A resize keeps the absentees. A heartbeat says that the archive is full, in a bit that earlier builds ignore. |
 | Revisions | A change of a board's settings or an order that names one, the questions for them, and their record in a board's snapshot and in the directory. |
 | An edit | A forwarded revert's `toSeq`, and an entry that only confirms an empty revert, or rejects a version of another era. |
+| A restored board | The size and the pins with which it was created. |

@@ -2,6 +2,7 @@
 
 `journal/index` writes this list.
 
+- [A log that restarts as it is set aside](a-log-that-restarts-as-it-is-set-aside.md)
 - [A stranger reads the manual](a-stranger-reads-the-manual.md)
 - [A stranger tests the additions, the manual and the latest protocol changes](a-strangers-tests-of-the-additions.md)
 - [An hour under faults](an-hour-under-faults.md)
@@ -26,6 +27,7 @@
 - [Harborline on separate machines, a second time](full-size-again.md)
 - [Independent reviews of changed tests and protocols](independent-reviews.md)
 - [Independent tests of `8b800b59` and the fixes since](independent-tests-of-8b800b59.md)
+- [Independent tests of 8cc89249, and of its first fixes](independent-tests-of-8cc89249.md)
 - [Independent tests of `d3d4c27b` and the fixes since](independent-tests-of-d3d4c27b.md)
 - [Independent tests of `4ee577bd` and its fixes](independent-tests-of-format-12.md)
 - [Independent tests of the fixes in format 13](independent-tests-of-format-13.md)
@@ -42,8 +44,10 @@
 - [How fast a history is copied](rate-of-a-history-copy.md)
 - [The feed, the past, the listing and search under load](readers-under-load.md)
 - [A second reading of replaced tests, and joint restarts on real servers](second-reading-of-history-and-restarts.md)
+- [Tests that depended on their seeds](tests-that-depended-on-their-seeds.md)
 - [An independent test of the past, diffs, labels, the feed, search and the policy](the-six-additions-as-a-user.md)
 - [Three permanent stalls that random seeds found](three-permanent-stalls.md)
+- [Three failing seeds with wrong clocks](three-seeds-with-wrong-clocks.md)
 - [Torture runs up to `cc0d66a2`, with 49 checks](torture-runs-with-49-checks.md)
 - [24 servers of eight cores](twenty-four-large-servers.md)
 - [Two seeds that blamed the system wrongly](two-false-alarms.md)
