@@ -36,6 +36,8 @@ We had hoped to delete the directory's note that a board needs its absentees. It
 
 `LastHistories` leaves the only copy with a stand-in, an absentee or the largest disk. It then crashes that server as it returns, drains, removes or resizes, and wipes a server as soon as that is allowed. Of 100 seeds, 98 failed on the code before this change.
 
+That figure hid a blind spot. Most seeds failed at `ok-to-stop`, before any crash. With only the fix for the crashes taken out, none of 60 failed, because the members had fetched the whole history before the absentee rejoined. The check now narrows their links meanwhile. It then failed 15 of 40 seeds without that fix, and found [one more race](../bugs/a-replica-denies-an-edit-that-has-just-arrived.md) with it.
+
 ## Suspicions that were settled
 
 | Suspicion | Outcome |

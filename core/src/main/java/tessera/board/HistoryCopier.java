@@ -598,6 +598,7 @@ public final class HistoryCopier {
       private final Set<Why> lacks = EnumSet.noneOf(Why.class);
 
       private final boolean mayConclude = !board.isCatchingUp();
+      private final long epoch = board.group().roster().epoch();
       private final long beganNanos = clock.nanos();
       private int awaited;
       private long fetchedBytes;
@@ -701,8 +702,8 @@ public final class HistoryCopier {
         pagesAtOnce = 1;
         if (fetchedBytes > 0) {
           onCopied(fetchedBytes); // Later pages have arrived, so the lack may be a smaller one.
-        } else if (!mayConclude) {
-          skipThrough(lackingThrough);
+        } else if (!mayConclude || epoch != board.group().roster().epoch()) {
+          skipThrough(lackingThrough); // A server that has joined meanwhile has not been asked.
         } else if (isAnyUnknown || lacks.contains(Why.EXPIRED)) {
           onAllLacking(); // No peer has confirmed a former member's last hashes, so members go
           // first.

@@ -43,9 +43,7 @@ record HistoryRoom(Board board, BoardResources resources) {
   }
 
   private boolean isFull(ServerId server) {
-    return server.equals(resources.self())
-        ? resources.histories().archive().isFull()
-        : resources.liveness().hasFullStore(server);
+    return resources.liveness().hasFullStore(server);
   }
 
   private boolean isAlive(ServerId server) {

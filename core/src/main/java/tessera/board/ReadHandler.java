@@ -280,7 +280,7 @@ final class ReadHandler {
               ? history.lackAfter(after)
               : history.gapAfter(request.after(), history.jumps().ordinalOf(board.seq()));
       case MISSING ->
-          reader.isPeer() && !history.hasSparedAfter(history.jumps().ordinalOf(after))
+          reader.isPeer() && history.isSureToLackAfter(history.jumps().ordinalOf(after))
               ? history.lackAfter(after)
               : BoardRefusals.stillCopying();
       case UNREADABLE -> BoardRefusals.overloaded("this server cannot read the history just now");

@@ -208,6 +208,14 @@ public final class EditHistory {
     return ordinal < lastUnrefuted && former.hasSpared(ordinal + 1);
   }
 
+  /**
+   * Returns whether a peer may be told of a lack that a read has met. The edit may have arrived
+   * during the read, or a survey may have yet to show how much else is missing.
+   */
+  public boolean isSureToLackAfter(long ordinal) {
+    return !stream.held().contains(ordinal + 1) && !hasSparedAfter(ordinal);
+  }
+
   /** Notes that the edits which a restore has uploaded may have bases. */
   public void onRestoredWhole() {
     schedule.onRestoredWhole();

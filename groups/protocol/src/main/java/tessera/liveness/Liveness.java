@@ -143,7 +143,7 @@ public interface Liveness {
   /** Has the heartbeats say whether the application's own files have filled their room. */
   default void announceFullStore(boolean isFull) {}
 
-  /** Returns what a neighbour last announced, or false if it has not been heard or is gone. */
+  /** Returns what a server last announced, or false if it has not been heard or is gone. */
   default boolean hasFullStore(ServerId server) {
     return false;
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.CatalogRequest;
+import tessera.api.Command;
 import tessera.api.HistoryGaps;
 import tessera.api.PastRequest;
 import tessera.api.Report;
@@ -131,6 +132,19 @@ final class HistoryRoomTest extends HistoryScenario {
     assertThat(status().copying()).isEmpty();
     assertThat(mayStop(D)).isFalse();
     assertThat(mayStop(F)).isTrue();
+  }
+
+  @Test
+  void aFullMemberDoesNotHoldUpTheDrainOfAnother() {
+    beginOnSmallDisks(F);
+    fill();
+    fleet.runUntil(fleet.addServer()::isReady);
+
+    fleet.order(new Command.Drain(E), A, 3);
+    fleet.runFor(ofSeconds(30));
+
+    assertThat(board.roster()).hasSize(3).doesNotContain(E);
+    assertThat(wholeCopies()).isEqualTo(2);
   }
 
   @Test

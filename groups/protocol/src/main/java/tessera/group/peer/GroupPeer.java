@@ -240,6 +240,11 @@ public final class GroupPeer implements Links.Source {
     return neighbour.hasRoom() && !memberStatus.lacksMemory() && !memberStatus.lacksDisk();
   }
 
+  /** See {@link Liveness#hasFullStore}. */
+  public boolean hasFullStore() {
+    return neighbour.hasFullStore();
+  }
+
   public void onMemberStatus(MemberStatus memberStatus) {
     this.memberStatus = memberStatus;
     isHeard = true;

@@ -170,6 +170,7 @@ public final class NeighbourTable {
     private boolean isEvictable;
     private boolean steady;
     private boolean room;
+    private boolean fullStore;
     private boolean slow;
     private @Nullable ProgressBatcher feed;
     private @Nullable LaneInquiry inquiry;
@@ -229,6 +230,10 @@ public final class NeighbourTable {
 
     boolean hasRoom() {
       return room;
+    }
+
+    boolean hasFullStore() {
+      return fullStore;
     }
 
     Optional<Boolean> reaches(Neighbour other) {
@@ -307,6 +312,7 @@ public final class NeighbourTable {
       verdict = liveness.verdict(server);
       steady = liveness.isSteady(server);
       room = liveness.hasRoom(server);
+      fullStore = liveness.hasFullStore(server);
       slow = liveness.isSlow(server);
       if (verdict == Liveness.Verdict.ALIVE) {
         endInquiry();

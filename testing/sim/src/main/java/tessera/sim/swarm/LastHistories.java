@@ -12,6 +12,7 @@ import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.world.EventQueue.MILLIS;
 import static tessera.sim.world.EventQueue.SECONDS;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import tessera.api.Answer;
@@ -37,6 +38,9 @@ final class LastHistories {
   private static final String KEPT = "the last copy of a history is kept";
   private static final String NOT_LOST = "edits that an absentee has are not called lost";
   private static final int MAX_POLLS = 2_000;
+
+  /** These make a snapshot take a while on a narrow link. */
+  private static final int LASTING_CALLS = 20;
 
   private final SimulatedFleet fleet;
   private final RandomChoices random;
@@ -66,7 +70,11 @@ final class LastHistories {
     fleet.runUntil(board::isCreated);
     this.edits = random.between(100, 160);
     for (int i = 0; i < edits; i++) {
-      String[] ops = {book("c", "B1", 0, 5), annotateWithNoise("c", 3_500, i), cancel("c")};
+      String call = "c" + i;
+      String[] ops = {
+        book(call, "B1", 10 * i, 10 * i + 5), annotateWithNoise(call, 3_500, i), cancel(call)
+      };
+      ops = i < LASTING_CALLS ? Arrays.copyOf(ops, 2) : ops;
       fleet.runUntil(fleet.planner("ines").submit(board, ops)::isConfirmed);
     }
     fleet.runFor(ofSeconds(5));
@@ -171,11 +179,12 @@ final class LastHistories {
 
   /** Most crashes come between the making of its new replica and the end of the copy. */
   private void crashAsItReturns() {
-    fleet.network().narrow(away, random.between(20_000, 200_000));
+    fleet.network().narrow(away, random.between(20_000, 100_000));
+    board.roster().forEach(member -> fleet.network().narrow(member, 20_000));
     for (int polls = 0; polls < MAX_POLLS && entry().target().isEmpty(); polls++) {
       fleet.runFor(ofMillis(10));
     }
-    fleet.runFor(ofNanos(random.scaled(10 * MILLIS, 2 * SECONDS)));
+    fleet.runFor(ofNanos(random.below(2 * SECONDS)));
     fleet.crash(away);
     fleet.network().heal();
     fleet.runFor(ofNanos(random.scaled(10 * MILLIS, 5 * SECONDS)));

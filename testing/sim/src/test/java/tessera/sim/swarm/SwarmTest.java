@@ -47,6 +47,11 @@ final class SwarmTest {
   }
 
   @Test
+  void anEditThatArrivesDuringAReadIsNotDenied() {
+    assertThat(SeedRun.of(SeedRun.FIRST_WITH_LAST_HISTORIES + 91, null).failure()).isNull();
+  }
+
+  @Test
   void rivalSidesBecomeOneAndEveryConfirmedEditStaysReadable()
       throws InterruptedException, ExecutionException {
     var runner = new SeedRunner(3, failed -> {});
