@@ -16,4 +16,4 @@ A change is charged to its request before it waits. The least limit of a diff is
 
 ## Test
 
-The tester's burst, run by hand against real servers. The project has no test of it.
+`PreviewMemoryTest`.

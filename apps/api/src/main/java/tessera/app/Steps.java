@@ -85,6 +85,7 @@ public final class Steps {
     if (steps.size() > 1 && !isDivided && joinedBytes <= maxBytes) {
       steps.forEach(step -> append(Arrays.copyOfRange(step, 1, step.length - 1)));
       steps.clear();
+      totalBytes = 0;
       endStep();
     }
     return List.copyOf(steps);

@@ -52,6 +52,8 @@ final class CsvTable {
   /** Sorting a table may put its headings anywhere among the calls. */
   private static final int MAX_ROWS_ABOVE_HEADINGS = 2 * Limits.MAX_CALLS;
 
+  private static final int MAX_ROWS = 1 << 20;
+
   /** The library keeps a row's cells together, so a row of millions is not let in. */
   private static final int MAX_SEPARATORS_IN_A_LINE = 1 << 18;
 
@@ -192,7 +194,10 @@ final class CsvTable {
     long row = 0;
     try (CSVParser parser = CSVParser.parse(text, format)) {
       for (CSVRecord cells : parser) {
-        if (!reader.test(++row, cells.toList())) {
+        if (row == MAX_ROWS) {
+          throw error(
+              row + 1, "a table has at most " + MAX_ROWS + " rows, the empty ones included");
+        } else if (!reader.test(++row, cells.toList())) {
           return;
         }
       }

@@ -266,6 +266,12 @@ final class CsvTest {
   }
 
   @Test
+  void millionsOfEmptyRowsAreRefused() {
+    assertThatThrownBy(() -> app.withCsv(quay, CLEAN + "\n".repeat(2 << 20)))
+        .hasMessageStartingWith("row 1048577: a table has at most");
+  }
+
+  @Test
   void plainChangesAreNeitherIgnoredNorRefused() {
     byte[] plan = app.withCsv(quay, CLEAN);
     String note = "\"Pilot 06:00, tugs arrive 07:00\nLate\"";

@@ -21,7 +21,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.server.testing.Http;
+import tessera.testing.BrokenPromise;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that change a board by a preview, beside a colleague who edits it too. */
@@ -80,6 +82,22 @@ final class UndoAndApplyTest {
     assertThat(callsOn("west")).containsExactly("a");
     command("put", "west", west, "--yes", "--force");
     assertThat(callsOn("west")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an apply cannot tell an old file's cancellation from one that was meant",
+      withExceptions = BrokenPromise.class)
+  void anOldFileOnACopyLosesNoMovedShipWithoutAWarning() throws Exception {
+    quays("old-from", "old-to");
+    edit("old-from", book("a", 0));
+    String file = export("old-to");
+    assertThat(move("a", 0, "old-from", "old-to")).isTrue();
+    command("copy", "old-to", "old-trial", "--yes");
+
+    String said = command("put", "old-trial", file, "--yes") + command("apply", "old-trial");
+
+    BrokenPromise.require(said.contains("--force"), "half a move needs --force", said);
   }
 
   @Test
