@@ -8,7 +8,9 @@ sealed interface Op {
     return !(this instanceof Test)
         && (path().overlaps(place)
             || path().mayAppend(place)
-            || (this instanceof Move move && move.from().overlaps(place)));
+            || (!(this instanceof Replace) && path().mayShift(place))
+            || (this instanceof Move move
+                && (move.from().overlaps(place) || move.from().mayShift(place))));
   }
 
   /** An operation that brings a value of its own. */

@@ -48,6 +48,16 @@ record Pointer(String text, List<String> tokens) {
         && place.tokens.get(tokens.size() - 1).matches("[0-9]+");
   }
 
+  /** Returns whether an insertion or a removal here may put another element in the place. */
+  boolean mayShift(Pointer place) {
+    if (isRoot() || !place.isInside(parent())) {
+      return false;
+    }
+    int last = tokens.size() - 1;
+    int index = Container.parseIndex(place.tokens.get(last), Integer.MAX_VALUE);
+    return index > 0 && Container.parseIndex(tokens.get(last), index) >= 0;
+  }
+
   boolean isRoot() {
     return tokens.isEmpty();
   }

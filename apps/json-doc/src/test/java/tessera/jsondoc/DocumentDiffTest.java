@@ -124,6 +124,17 @@ final class DocumentDiffTest {
   }
 
   @Test
+  void aRemovalTouchesTheElementsThatItShifts() {
+    byte[] patch =
+        bytes("[{'op':'remove','path':'/a/1'},{'op':'replace','path':'/b/0','value':1}]");
+
+    assertThat(
+            Stream.of("/a/0", "/a/1", "/a/2/x", "/a/x", "/b/1")
+                .filter(it -> app.touches(it).test(patch)))
+        .containsExactly("/a/1", "/a/2/x");
+  }
+
+  @Test
   void objectsAreFoundByVesselOrMember() {
     State state =
         app.create(bytes("{'a/b':[{'vessel':'Aurora','IMO':93}],'z':{'vessel':'Borealis'}}"));
