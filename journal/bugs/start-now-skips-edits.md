@@ -10,12 +10,12 @@ The first cursor said only that a board was to begin at the present, and a later
 
 ## Fix
 
-The first cursor has each board's `seq` and era, from the survey. A later page asks for that very state, and says `gone` or `jump` if it gets another. A board that did not answer the survey begins at its oldest state. Starting it at the time of the request was considered, but one wrong clock would then skip edits again.
+The first cursor has each board's `seq` and era, from the survey. A later page asks for that very state, and says `gone` or `jump` if it gets another. A board that did not answer the survey began at its oldest state, which was [wrong too](start-now-repeats-a-silent-boards-past.md).
 
 ## Test
 
-`FeedTest.aBoardThatTheFirstPageHasNoRoomForStartsWhereItWasThen` and `aBoardThatIsSilentWhenAFeedStartsNowMissesNoLaterEdit`.
+`FeedTest.aBoardThatTheFirstPageHasNoRoomForStartsWhereItWasThen`.
 
 ## Cost
 
-A busy board that is not in the first page needs a replay. A consumer gets the whole history of a board that was unavailable at its start.
+A busy board that is not in the first page needs a replay.

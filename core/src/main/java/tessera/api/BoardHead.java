@@ -28,6 +28,15 @@ public record BoardHead(
     return new BoardHead(Trust.NONE, 0, 0, EraId.FIRST, 0, seemsDeleted);
   }
 
+  /** Returns the head of a board that has no copy left. Older servers take it for unknown. */
+  public static BoardHead writtenOff(boolean seemsDeleted) {
+    return new BoardHead(Trust.NONE, 0, Long.MAX_VALUE, EraId.FIRST, 0, seemsDeleted);
+  }
+
+  public boolean isWrittenOff() {
+    return !isKnown() && sinceSeq == Long.MAX_VALUE;
+  }
+
   public boolean isKnown() {
     return trust != Trust.NONE;
   }

@@ -46,9 +46,7 @@ public record FeedCursor(
    * a new board of that name.
    */
   public record Place(Stage stage, EraId era, long seq) {
-    /**
-     * If a board's present is not known, only its oldest state is sure to precede its new edits.
-     */
+    /** A written-off board has no present, and begins like a new one if it ever returns. */
     public static Place awaiting(BoardHead head, boolean isPresentWanted) {
       return isPresentWanted && head.isKnown()
           ? new Place(Stage.AWAITS_PRESENT, head.era(), head.seq())

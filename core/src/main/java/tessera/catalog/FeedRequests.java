@@ -3,6 +3,7 @@ package tessera.catalog;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
+import tessera.api.BoardHead;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
@@ -117,6 +119,9 @@ final class FeedRequests {
     private TimeoutQueue.@Nullable Deadline queueTimeout;
     private @Nullable FeedCursor cursor;
 
+    /** For a start at the present: the heads that sequencers have given during this request. */
+    private final Map<String, BoardHead> presents = new HashMap<>();
+
     /** The latest empty page that a fresh survey has justified. */
     private CatalogAnswer.@Nullable Page lastEmpty;
 
@@ -157,11 +162,34 @@ final class FeedRequests {
             new Answer.Invalid(
                 Answer.Invalid.Reason.TOO_LARGE,
                 "that is too many boards for one cursor; share them with \"part\""));
-      } else {
+      } else if (!lacksAPresent(heads)) {
         awaitingPass.put(this, heads);
         queueTimeout = deadlines.at(deadlineNanos, this::onNoTurn);
         startPasses();
+      } else if (deadlineNanos - clock.nanos() > LAST_LOOK_NANOS) {
+        deadlines.after(POLL_NANOS, () -> look(true));
+      } else {
+        giveUp(
+            RoutingRefusals.noMajority(
+                "a feed cannot start \"now\" while one of its boards is unavailable; a listing"
+                    + " names it"));
       }
+    }
+
+    /**
+     * Notes where the boards are. Nothing could later tell which edits of a silent board came
+     * before the first cursor, so a start at the present has to wait for each board.
+     */
+    private boolean lacksAPresent(CatalogAnswer.Heads heads) {
+      if (cursor != null || !request.startsNow()) {
+        return false;
+      }
+      for (CatalogAnswer.Heads.Entry entry : heads.entries()) {
+        if (entry.head().isOfSequencer() || entry.head().isWrittenOff()) {
+          presents.put(entry.board(), entry.head());
+        }
+      }
+      return heads.entries().stream().anyMatch(it -> !presents.containsKey(it.board()));
     }
 
     private void onNoTurn() {
@@ -174,8 +202,10 @@ final class FeedRequests {
       if (cursor == null) {
         var first = new TreeMap<String, FeedCursor.Place>();
         for (CatalogAnswer.Heads.Entry entry : heads.entries()) {
-          first.put(entry.board(), FeedCursor.Place.awaiting(entry.head(), request.startsNow()));
+          BoardHead head = presents.getOrDefault(entry.board(), entry.head());
+          first.put(entry.board(), FeedCursor.Place.awaiting(head, request.startsNow()));
         }
+        presents.clear();
         cursor = cursorOf("", first);
       }
       passes++;

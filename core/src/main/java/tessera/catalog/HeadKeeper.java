@@ -299,7 +299,7 @@ final class HeadKeeper {
       }
       List<BoardEntry> writtenOff = whole.writtenOffBoards();
       if (!writtenOff.isEmpty()) {
-        writtenOff.stream().map(HeadRows::silent).forEach(rows::add);
+        writtenOff.stream().map(HeadRows::writtenOff).forEach(rows::add);
         rows.sort(Comparator.comparing(HeadTable.Row::board));
       }
       var made = new HeadTable(begunNanos, rows, hasAllNames);

@@ -89,12 +89,15 @@ final class HeadRows {
     HeadTable.Row former = recent == null ? null : recent.rowOf(board.name());
     return former != null && former.head().isKnown() && !former.isCarriedOver()
         ? new HeadTable.Row(board.name(), app, former.head().unsure(), former.word(), true)
-        : silent(board);
+        : wordless(board, BoardHead.unknown(board.isNotedDeleted()));
   }
 
-  static HeadTable.Row silent(BoardEntry board) {
+  static HeadTable.Row writtenOff(BoardEntry board) {
+    return wordless(board, BoardHead.writtenOff(board.isNotedDeleted()));
+  }
+
+  private static HeadTable.Row wordless(BoardEntry board, BoardHead head) {
     String app = GuardedApp.withoutVersion(board.settings().app());
-    return new HeadTable.Row(
-        board.name(), app, BoardHead.unknown(board.isNotedDeleted()), null, false);
+    return new HeadTable.Row(board.name(), app, head, null, false);
   }
 }

@@ -92,17 +92,27 @@ class FeedTest extends FleetScenario {
   }
 
   @Test
-  void aBoardThatIsSilentWhenAFeedStartsNowMissesNoLaterEdit() {
+  void aFeedStartsNowOnlyOnceEachBoardHasSaidWhereItIs() {
     begin(1, 7, 1);
     var north = fleet.createBoard("north", D, E, F);
+    confirm(north, D);
     fleet.pause(D, E, F);
     fleet.runFor(Duration.ofSeconds(2));
-    consumer.store((CatalogAnswer.Page) ask(consumer.startingNow().nextRequest(0), G));
+    CatalogRequest.Changes start = consumer.startingNow().nextRequest(0);
+    Submission refused = fleet.planner("consumer").withAttempts(1).send(start, G);
+    fleet.runFor(Duration.ofSeconds(15));
+    assertThat(refused.lastAnswer()).isInstanceOf(Answer.Refused.class);
 
+    Submission waiting =
+        fleet.planner("patient").withTimeout(Duration.ofSeconds(10)).withAttempts(1).send(start, G);
+    fleet.runFor(Duration.ofMillis(700));
     fleet.resume(D, E, F);
+    fleet.runUntil(waiting::isFinal);
+    consumer.store((CatalogAnswer.Page) waiting.outcome());
     confirm(north, D);
 
-    assertThat(drain()).containsExactly("north CREATED 0", "north 1");
+    assertThat(consumer.events()).hasSize(1);
+    assertThat(drain()).containsExactly("north 2");
   }
 
   @Test
@@ -175,6 +185,9 @@ class FeedTest extends FleetScenario {
 
     assertThat(page.events()).isEmpty();
     assertThat(page.unavailable()).containsExactly("north");
+    var fromNow = new SimulatedConsumer(BoardSelection.ALL).startingNow();
+    var first = (CatalogAnswer.Page) ask(fromNow.nextRequest(0), G);
+    assertThat(first.unavailable()).containsExactly("north");
   }
 
   @Test
