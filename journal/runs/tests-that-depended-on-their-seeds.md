@@ -9,3 +9,4 @@ Raising the format to 14 changed the simulator's random draws, and some scenario
 | `CollapseTest.aMachineThatCannotReadAllItsDatagramsRejoinsBeforeItsCodeIsWarm` | It passes on all 16. | At `f509b86f` it ended with 285 waiting edits on its own seed, against a limit of 50. The cause has not been traced. Later commits pass on seeds 1 to 16. | None. It is a lead for the work on overload. |
 | `BackupSwarmTest`, seed 3 | It passes. | A backup now reads each retention before its cut, and so can meet a board that is in doubt. That read has always been refused there like a default read, and the backup repeats it. `TrueHolds` did not list it among the requests that may be. | It is listed. The board must still have held a move. |
 | `ShutdownAmidMovesTest.noMoveFailsWhenItsCoordinatorStops` | It passes on 24 seeds. | At `ca4b5539` one move of 120 was aborted on its own seed, as in the known bug with slower disks. Later commits pass on seeds 1 to 12. | None. |
+| `HealedPartitionTest.aSoleSurvivorsDeletionCountsLikeAnEdit` | It is newer. | On seed 3 the old side was fenced before the survivor asked it, and so no longer said that it works. The survivor then served, with its deletion, and the old side had no change of its own. The test had required both sides to be fenced. | It requires that of the old side, which is the promise. |

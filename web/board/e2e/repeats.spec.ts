@@ -101,7 +101,7 @@ test("a double click on water books where it began, although the panel closes", 
   await ada.select("Aurora");
   const { x } = await ada.hull("Aurora", 1);
 
-  await ada.page.mouse.dblclick(x + 2, await ada.lane("B3", 1), { delay: 50 });
+  await ada.page.mouse.dblclick(x + PX_PER_HOUR / 2, await ada.lane("B3", 1), { delay: 50 });
   await ada.form.getByLabel("Vessel").fill("Skua");
   await ada.button("Book").click();
 

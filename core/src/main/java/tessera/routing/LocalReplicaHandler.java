@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.Event;
 import tessera.api.MultiBoardStep;
@@ -139,6 +140,8 @@ final class LocalReplicaHandler {
       board.queries().checkEra(check, answer);
     } else if (request instanceof Request.Retention retention) {
       board.queries().retention(retention, answer);
+    } else if (request instanceof CatalogRequest.Configure change) {
+      board.queries().serve(change, given -> answer.accept(noted(board, given)));
     } else if (request instanceof CatalogRequest.ToBoard catalog) {
       board.queries().serve(catalog, answer);
     } else if (request instanceof Request.Barrier) {
@@ -152,7 +155,9 @@ final class LocalReplicaHandler {
   }
 
   private Answer noted(Board board, Answer given) {
-    if (given instanceof Answer.Confirmed || given instanceof Answer.Voted) {
+    if (given instanceof Answer.Confirmed
+        || given instanceof Answer.Voted
+        || given instanceof CatalogAnswer.Marks) {
       serverHandler.onConfirmed(board.group().id());
     }
     return given;

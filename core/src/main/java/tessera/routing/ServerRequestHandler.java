@@ -41,7 +41,7 @@ public interface ServerRequestHandler {
   /** Like {@link #relay}, but streams only the entries that concern the peer. */
   Service.@Nullable Watch excerpt(ServerId peer, OptionalLong after, Consumer<Event> events);
 
-  /** Is told that the group's replica here has confirmed an edit, or has voted for a move. */
+  /** Is told that the group's replica here has confirmed a change, or has voted for a move. */
   default void onConfirmed(GroupId group) {}
 
   /** Returns the refusal that a fence has for the request now, if there is one. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
@@ -87,7 +88,34 @@ final class HealedPartitionTest extends TwoDirectoriesScenario {
 
     heal();
 
+    // C may serve, if the others were fenced before it asked them. They have nothing that it lacks.
+    assertThat(List.<ServerId>of(A, B)).allMatch(this::isFenced);
+  }
+
+  @Test
+  void soDoesOneOfTheLostServers() {
+    part(5);
+    assertThat(ask(new CatalogRequest.SetDeleted("north", true, false), A))
+        .isNotInstanceOfAny(Answer.Refused.class, Answer.Unknown.class, Answer.Invalid.class);
+
+    heal();
+
     assertThat(fleet.serverIds()).allMatch(this::isFenced);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the replica that answered knows when the edit was confirmed",
+      withExceptions = AssertionError.class)
+  void aLostServersEditCountsAlthoughTheOneThatAnsweredIsDown() {
+    part(5);
+    confirm("old side", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(A);
+
+    heal();
+
+    assertThat(List.<ServerId>of(C, D, E)).allMatch(this::isFenced);
   }
 
   @Test
