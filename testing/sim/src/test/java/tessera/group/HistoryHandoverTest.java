@@ -117,6 +117,7 @@ final class HistoryHandoverTest extends HistoryScenario {
     fleet.runUntil(() -> fleet.server(F).isReady());
 
     assertThat(status().lostHistory()).extracting(Report.Gap::firstSeq).containsExactly(EDITS + 1L);
+    assertThat(fleet.server(F).metric("history_edits_lost_total")).isPositive();
     assertThat(editsOn(F)).as("it keeps its own older edits").isPositive();
   }
 

@@ -239,7 +239,9 @@ final class HistoryRoomTest extends HistoryScenario {
     Answer answer = attemptLargeEdit();
     while (answer instanceof Answer.Confirmed && board.seq() < TOO_MANY) {
       fleet.runFor(Duration.ofMillis(10));
-      if (!(attemptLargeEdit() instanceof Answer.Confirmed)) {
+      Answer next = attemptLargeEdit();
+      if (!(next instanceof Answer.Confirmed)) {
+        assertThat(next).asString().contains("the history has filled");
         fleet.runFor(ofSeconds(10));
         answer = attemptLargeEdit();
       }
