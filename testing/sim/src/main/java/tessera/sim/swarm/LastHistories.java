@@ -72,7 +72,7 @@ final class LastHistories {
     for (int i = 0; i < edits; i++) {
       String call = "c" + i;
       String[] ops = {
-        book(call, "B1", 10 * i, 10 * i + 5), annotateWithNoise(call, 3_500, i), cancel(call)
+        book(call, "B1", 10L * i, 10L * i + 5), annotateWithNoise(call, 3_500, i), cancel(call)
       };
       ops = i < LASTING_CALLS ? Arrays.copyOf(ops, 2) : ops;
       fleet.runUntil(fleet.planner("ines").submit(board, ops)::isConfirmed);
