@@ -13,6 +13,14 @@ final class Query extends RetryingRequest {
     default boolean accepts(ServerMessage answer) {
       return true;
     }
+
+    /** Whether it is asked again of the same server, after an answer that it did not accept. */
+    default boolean staysWithServer() {
+      return false;
+    }
+
+    /** Is told why an attempt has failed, before the next one. */
+    default void onSetback(ServerMessage setback) {}
   }
 
   /** For how long refusals and silence are retried. */
@@ -90,6 +98,7 @@ final class Query extends RetryingRequest {
 
   @Override
   void onRetrying(ServerMessage setback) {
+    question.onSetback(setback);
     releaseSlot();
   }
 
@@ -109,7 +118,9 @@ final class Query extends RetryingRequest {
     pool.httpSlots.onAnswered(this, pool.environment.nanos());
     releaseSlot();
     if (!question.accepts(answer)) {
-      pool.routes.moveOn(board, link.server(), pool.environment.nanos());
+      if (!question.staysWithServer()) {
+        pool.routes.moveOn(board, link.server(), pool.environment.nanos());
+      }
       send();
     } else if (answer.status.equals("invalid")) {
       giveUp(answer.reason, answer.message);

@@ -189,7 +189,8 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   @Override
   boolean shouldRetry(ServerMessage setback) {
     boolean isLong = setbacks() >= SETBACKS_BEFORE_STALL || failingMillis() > MILLIS_BEFORE_STALL;
-    if (isLong && !ended && !pool.isClosed()) {
+    // A board in doubt is not stalled, and the load goes on in another way.
+    if (isLong && !setback.reason.equals(Query.IN_DOUBT) && !ended && !pool.isClosed()) {
       stall(setback.reason);
     }
     return !ended;
@@ -197,6 +198,9 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
 
   @Override
   void onRetrying(ServerMessage setback) {
+    if (load != null) {
+      load.onSetback(setback);
+    }
     leave();
     followsRoute |= !setback.reason.equals(ServerLink.UNREACHABLE);
   }
@@ -357,7 +361,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
                 } else if (found && stalled) {
                   if (load != null) {
                     // After a restore, no member may have the seq that the session has seen.
-                    load = new BoardRead(seen, board, BoardRead.CURRENT, "");
+                    load.requireMajority();
                   }
                   followsRoute = true;
                   leave();

@@ -56,12 +56,14 @@ final class NeverOlderTest {
 
   @Test
   void whatWasSeenOfABoardOutlastsItsDeletion() {
-    session.watch("east", event -> {});
+    var events = new ArrayList<Event>();
+    session.watch("east", events::add);
     Request watch = world.next();
     watch.answer("'status':'ok'");
     watch.socket().say("'type':'snapshot','board':'east','seq':4");
     watch.socket().say("'type':'ended','board':'east'");
 
+    assertThat(events).hasExactlyElementsOfTypes(Event.Snapshot.class, Event.Ended.class);
     assertThat(nextRead("'board':'east','seq':4").text()).doesNotContain("atLeast");
     assertThat(nextRead("'board':'east','seq':4").number("atLeast")).isEqualTo(4);
   }
@@ -94,6 +96,56 @@ final class NeverOlderTest {
 
     serve(session.search("Aurora", "*"), "'matches':[{'board':'east','seq':9}]");
     assertThat(readBeside("'board':'east','seq':8", "'board':'east','seq':9").seq()).isEqualTo(9);
+  }
+
+  @Test
+  void aBoardInDoubtIsReadOnceItsHistoryHasEnded() {
+    serve(session.label("east", Map.of("stage", "final")), FEATURES);
+
+    var read = session.readAtLeast("east", 0);
+    serveInDoubt();
+
+    assertThat(read).isCompletedWithValueMatching(state -> state.seq() == 5);
+  }
+
+  @Test
+  void aBoardInDoubtIsWatchedOnceItsHistoryHasEnded() {
+    serve(session.label("east", Map.of("stage", "final")), FEATURES);
+    var events = new ArrayList<Event>();
+
+    session.watch("east", events::add);
+    serveInDoubt();
+
+    assertThat(events).singleElement().isInstanceOf(Event.Snapshot.class);
+    assertThat(world.next().number("after")).isEqualTo(5);
+  }
+
+  @Test
+  void aDefaultReadAwaitsTheEndOfADoubt() {
+    var read = session.read("east");
+
+    world.next().fail("refused", "in_doubt");
+
+    assertThat(world.next().text()).doesNotContain("atLeast");
+    assertThat(read).isNotDone();
+  }
+
+  /** Plays a member that lacks the label and one edit, until it has asked its majority. */
+  private void serveInDoubt() {
+    world.next().fail("refused", "in_doubt");
+    Request copy = world.next();
+    assertThat(copy.text()).contains("atLeast");
+    copy.answer(DRAFT);
+    Request page = world.next();
+    assertThat(page.number("after")).isEqualTo(4);
+    page.answer("'events':[{'type':'edit','board':'east','seq':5}]");
+    Request end = world.next();
+    assertThat(end.is("history")).isTrue();
+    end.answer("'events':[]");
+    Request read = world.next();
+    assertThat(read.server()).isEqualTo(end.server());
+    assertThat(read.number("atLeast")).isEqualTo(5);
+    read.answer("'board':'east','seq':5,'app':'json','labels':{'stage':'final'}");
   }
 
   private Event.Snapshot readBeside(String ofLaggard, String ofMajority) {

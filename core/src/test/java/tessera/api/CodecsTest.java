@@ -45,7 +45,9 @@ class CodecsTest {
                   "rtm-a",
                   new FeedCursor.Place(FeedCursor.Stage.DELETED, LATER, 41),
                   "rtm-b",
-                  FeedCursor.Place.awaiting(BoardHead.unknown(false), true))));
+                  FeedCursor.Place.awaiting(BoardHead.unknown(false), true),
+                  "rtm-c",
+                  new FeedCursor.Place(FeedCursor.Stage.AWAITS_PRESENT, LATER, 43))));
   private static final CatalogAnswer.State STATE =
       new CatalogAnswer.State("north", "json", LATER, 9, StateHash.ZERO, new byte[] {'1'}, true);
   private static final Event.Snapshot LABELLED =
