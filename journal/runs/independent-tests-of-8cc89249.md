@@ -16,6 +16,20 @@ All fifteen finds have been fixed, and have entries under `bugs`.
 
 A test of the fixes to diffs, files, searches and backups made six finds. **Four came from those fixes:** a mistyped time in a CSV ended the server, previews could fill its heap, and `undo` and `apply` changed the wrong element of a reordered list or the wrong berth after a second renumbering. In the other two, `put` still halved some moves, and an import ignored some changes. All six were then fixed. It also found that `UntracedBoardTest` had become less strict, which has been mended.
 
+Three more testers took the other fixes. None lost a confirmed edit from a disk.
+
+| Fixes | Finds | State |
+| --- | --- | --- |
+| The log and the history | With full disks, a board stayed at four members and refused edits. A full member is not ready after a restart. Both came from the new rule for full disks. | The first is fixed. |
+| Fences and requests | A restored cluster's edits, and those of servers that were declared lost, counted only on the server that had answered. The lost side's labels did not count. A repeated `restore --trial` fails although it has worked. | The restored cluster's edits and the labels are fixed. |
+| The clients, the feed and the page | A Java session that had read a CSV never loaded a board in doubt, which was new. `undo` and `put` miss two more kinds of successor. A past state can change after a restore without history. New board is misled by a lost answer. | The first is fixed. |
+
+`record-and-check` also showed that the first fix of a feed's start at `now` gave a silent board's past. That start now waits.
+
+The testers read the tests that the fixes had changed, and called these weaker, which still stands: `FenceTest` and `LanesAfterALossTest`, because a stray with edits now stops the fleet, and `HistoryRoomTest.aSmallDiskTakesNoPastStatesFromThoseThatItGivesASnapshot`, because a peer can now answer. Nobody has checked the later changes of `FeedTest`, `MirrorExampleTest` (a board that is made again is now `purged` and `created`, and no `jump`), `HealedPartitionTest` and `TrueHolds`, or the fixes that followed these finds.
+
+Most reproductions ran once or twice after their fix. Four had to be adapted, because they assert a step that the fix removes, and nobody else has checked those copies. `power-and-check --only give_up` now fails, since it takes the documented `expired` after a new era for a problem.
+
 ## Leads
 
 These were read or seen once, and have not been reproduced.

@@ -95,8 +95,11 @@ class MirrorExampleTest {
       restartTheMirror(fresh);
 
       Await.until(
-          "each board has jumped",
-          () -> rows("select reason from gaps").equals(List.of("jump", "jump", "jump")));
+          "the restored boards have jumped, and the one that was made again is new",
+          () ->
+              rows("select board, reason from gaps order by 1")
+                      .equals(List.of("north jump", "south jump"))
+                  && rows("select seq from boards where board = 'late'").equals(List.of("0")));
       awaitCalls(http, "late", "north", "south");
       assertThat(rows("select board from boards order by 1"))
           .containsExactly("late", "north", "south");

@@ -69,6 +69,7 @@ final class ThriftyOrderingTest extends GroupScenario {
           timeOf(() -> fleet.runUntil(() -> edit.isConfirmed() || hasHedged.getAsBoolean()));
       assertThat(passing).isLessThan(ofMillis(8));
       Duration rest = timeOf(() -> fleet.runUntil(edit::isConfirmed));
+      assertThat(passing.plus(rest)).isLessThan(ofMillis(20));
       late += passing.plus(rest).compareTo(ofMillis(8)) < 0 ? 0 : 1;
       fleet.resume(paused);
       confirmManyVia(D, 30);
