@@ -13,6 +13,7 @@
 - [Losing the last 200 ms of the log erased the whole history](a-damaged-log-erases-the-history.md)
 - [A damaged log freed sound history files](a-damaged-log-frees-sound-history.md)
 - [A step of a diff overwrote a member that a colleague had added](a-diff-overwrites-a-new-member.md)
+- [A member with a full history held up the drain of any other](a-full-member-holds-up-drains.md)
 - [After `give-up-last-write`, a version with its era matched another edit](a-given-up-write-reuses-a-seq.md)
 - [A kept copy without a name](a-kept-copy-without-a-name.md)
 - [A copy's label sent an apply to another board](a-label-steers-an-apply.md)
@@ -26,6 +27,7 @@
 - [A replaced history entry showed again, and a failed sync cost a file's entries](a-replaced-entry-shows-again.md)
 - [A replaced history entry showed while its successor was unreadable](a-replaced-entry-shows.md)
 - [A server that returned empty after it was replaced was ready too early](a-replaced-server-is-ready-early.md)
+- [A replica said that it lacked an edit which had just arrived](a-replica-denies-an-edit-that-has-just-arrived.md)
 - [A resize forgot an absentee that had the last history](a-resize-forgets-an-absentee.md)
 - [A restart renewed each subject's ration of audit records](a-restart-renews-the-ration.md)
 - [A restored cluster had no history](a-restore-has-no-history.md)
@@ -155,6 +157,7 @@
 - [`editLatest` took an object for an array](edit-latest-takes-an-object-for-an-array.md)
 - [A new edit without `at` was called expired after a loss](edit-without-a-time-expires.md)
 - [The history of an element lacked the edit that appended it](element-history-lacks-its-append.md)
+- [The history of an element lacked the edits that shifted it](element-history-lacks-its-shifts.md)
 - [Emptied files of the history and the audit log went unnoticed](emptied-history-and-audit-files.md)
 - [Servers confirmed edits into files that a clean-up job had emptied](emptied-log-files.md)
 - [`/readyz` was 200 on an empty server that had copied nothing](empty-server-is-ready.md)
@@ -266,6 +269,7 @@
 - [The Java client kept to a board's former roster](java-former-roster.md)
 - [One exception from the supplier of tokens killed a Java session](java-token-supplier-throws.md)
 - [A Java watch began without the session's confirmed edits](java-watch-began-without-own-edits.md)
+- [A Java watch never loaded a board in doubt](java-watch-never-loads-a-board-in-doubt.md)
 - [Over TLS on a slow link, a Java watch never got its snapshot](java-watch-over-tls-never-loaded.md)
 - [Two different JSON arrays could be made to have one hash](json-array-collisions.md)
 - [The oracle of a JSON Patch test threw on a lawful move](json-patch-oracle.md)
@@ -317,6 +321,7 @@
 - [A lost link to the storage counted as bad sectors](lost-link-counts-as-bad-sectors.md)
 - [A server whose copy had been declared lost was ready while the survivor had the only one](lost-server-is-ready-too-soon.md)
 - [A server that was declared lost came back, and rolled the cluster back](lost-server-rolls-the-cluster-back.md)
+- [What the lost servers had changed since an accepted loss did not always count](lost-servers-changes-go-uncounted.md)
 - [A malformed edit in doubt held up later edits for 30 s](malformed-edit-in-doubt.md)
 - [A member of a working side gave way because it heard the survivor before its own peers](member-yields-before-it-hears-its-peers.md)
 - [Edits through several members at once outgrew the heap](members-spend-the-same-room.md)
@@ -541,6 +546,7 @@
 - [A subject's stalled boards delayed its healthy ones](stalled-boards-delay-their-subject.md)
 - [A newcomer's stalled disk stopped a board that had one member down](stalled-newcomer.md)
 - [Both clients stayed stalled on a board that was in doubt](stalled-on-a-board-in-doubt.md)
+- [A feed that started "now" gave a silent board's whole past](start-now-repeats-a-silent-boards-past.md)
 - [A feed that started "now" skipped edits](start-now-skips-edits.md)
 - [A start rewrote synced bytes in place](start-rewrites-synced-bytes.md)
 - [Bug: a repeated `accept-loss` gave up a keeper that nobody had named](starter-taken-for-left-behind.md)

@@ -94,13 +94,12 @@ class MirrorExampleTest {
       book(http, "north");
       restartTheMirror(fresh);
 
+      awaitCalls(http, "late", "north", "south");
       Await.until(
-          "the restored boards have jumped, and the one that was made again is new",
+          "the restored boards have jumped, and the one that was made again has not",
           () ->
               rows("select board, reason from gaps order by 1")
-                      .equals(List.of("north jump", "south jump"))
-                  && rows("select seq from boards where board = 'late'").equals(List.of("0")));
-      awaitCalls(http, "late", "north", "south");
+                  .equals(List.of("north jump", "south jump")));
       assertThat(rows("select board from boards order by 1"))
           .containsExactly("late", "north", "south");
       assertThat(rows("select board, seq from edits"))
