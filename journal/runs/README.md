@@ -21,6 +21,7 @@
 - [What the changes for the fleet bought on real machines](fleet-on-real-machines.md)
 - [Measuring many phases of one run on a fleet](fleet-runs.md)
 - [Fresh random seeds on the last code of format 13](fresh-seeds-of-format-13.md)
+- [Fresh seeds of format 14](fresh-seeds-of-format-14.md)
 - [The front log and real losses of power](front-log-and-power-cuts.md)
 - [The front log under faults](front-log-under-faults.md)
 - [Lanes, polling and the collector on a full machine](full-machine.md)
