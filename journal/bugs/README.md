@@ -523,6 +523,7 @@
 - [A test relied on one call of `System.gc()`](single-collection.md)
 - [A member whose application was slow kept its whole backlog in memory](slow-application-fills-the-heap.md)
 - [One slow clock dated edits too early](slow-clock-dates-edits.md)
+- [Slow disks put a voter in doubt, which aborted moves](slow-disks-put-a-voter-in-doubt.md)
 - [The TypeScript client kept replacing a slow connection](slow-link-is-dialled-again-and-again.md)
 - [A slow link stopped the feed in both clients](slow-link-stopped-http-answers.md)
 - [A seed that was slow during `init` lost the directory](slow-seed-at-init.md)

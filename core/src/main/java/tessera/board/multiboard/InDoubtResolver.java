@@ -21,6 +21,7 @@ import tessera.board.machine.CommitRecord;
 import tessera.board.machine.DecisionTable;
 import tessera.board.machine.PreparedEdit;
 import tessera.board.machine.TimestampQueue;
+import tessera.log.Log;
 import tessera.runtime.Clock;
 
 /**
@@ -63,6 +64,7 @@ public final class InDoubtResolver {
   private final ParticipatingBoard board;
   private final CommitParticipant participant;
   private final BoardCounters counters;
+  private final Log log;
   private final Clock clock;
   private final Clock.Timer timer;
   private final Clock.Timer receiptTimer;
@@ -89,11 +91,13 @@ public final class InDoubtResolver {
       ParticipatingBoard board,
       CommitParticipant participant,
       BoardCounters counters,
+      Log log,
       Clock clock) {
     this.self = self;
     this.board = board;
     this.participant = participant;
     this.counters = counters;
+    this.log = log;
     this.clock = clock;
     this.timer = clock.timer(this::tick);
     this.receiptTimer = clock.timer(this::endReceiptPeriod);
@@ -188,7 +192,8 @@ public final class InDoubtResolver {
     }
     board.onHoldsChecked(
         timestampQueue.pending().limit(1).anyMatch(prepared -> isOlder(prepared, NOTICED_TICKS)));
-    review(Math.min(stretchedNanos, MAX_TICK_NANOS));
+    // A move needs up to eight syncs in a row, so a tick lasts at least as long as one.
+    review(Math.min(Math.max(stretchedNanos, log.steadySyncNanos()), MAX_TICK_NANOS));
   }
 
   private boolean hasEditInDoubt() {

@@ -116,4 +116,9 @@ public interface Log {
 
   /** Returns the format that new batches name. At first it is that of the last batch found. */
   int format();
+
+  /** Returns the shortest of the last few syncs, which a single stall does not raise. */
+  default long steadySyncNanos() {
+    return 0;
+  }
 }

@@ -436,6 +436,11 @@ public final class SegmentedLog implements Log {
     return Math.max(forDiskNanos, rewriter.runningForNanos());
   }
 
+  @Override
+  public long steadySyncNanos() {
+    return writer.steadySyncNanos();
+  }
+
   /**
    * Prepares the end of the process. No sync is reported any more, and all that was reported comes
    * to lie in the segments, before a later batch. So the next start needs no front log, and takes

@@ -14,7 +14,6 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.WithoutFrontLogs;
@@ -36,12 +35,8 @@ final class ShutdownAmidMovesTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "members with such disks count as out of touch at times",
-      withExceptions = Violation.class)
   @WithoutFrontLogs("It slows only the lanes' own disks")
   void noMoveIsAbortedBesideVerySlowDisks() {
-    // About half of such stops abort no move.
     for (ServerId leaver : List.of(D, E, F, G, H, B)) {
       stopAmidMoves(leaver, 0, 600);
       requireThatNoMoveWasAborted();

@@ -41,6 +41,7 @@ final class FaultContext {
   long skippedMillis;
 
   boolean hasHadCatastrophe;
+  boolean hasGivenUpWrites;
 
   /** How many groups the operator is still repeating {@code accept-loss} for. */
   int lossesUnderWay;

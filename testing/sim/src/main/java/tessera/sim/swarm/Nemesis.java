@@ -65,10 +65,16 @@ final class Nemesis {
   }
 
   private void finishRecoveries(SupplantedLogs supplanted) {
-    if (context.hasHadCatastrophe || context.lossesUnderWay > 0) {
+    if (context.hasHadCatastrophe || context.lossesUnderWay > 0 || isFencedAfterGivingUp()) {
       new RecoveringOperator(fleet)
           .finishRecoveries(() -> context.lossesUnderWay > 0, supplanted::attend);
     }
+  }
+
+  /** A write that is given up begins a new era, and a disk from before it may need adopting. */
+  private boolean isFencedAfterGivingUp() {
+    return context.hasGivenUpWrites
+        && fleet.servers().stream().anyMatch(it -> it.isRunning() && it.metric("fenced") > 0);
   }
 
   private void onTurn() {

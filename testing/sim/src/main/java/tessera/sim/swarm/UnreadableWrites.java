@@ -31,7 +31,14 @@ final class UnreadableWrites {
 
   /** The writes are torn and stay unreadable, so the operator loses nothing by giving them up. */
   static void untilTheyAreGivenUp(FaultContext context, SimulatedServer unused) {
-    inject(context, SimulatedDisk::spoilTornWrite, "give up", SimulatedDisk::giveUpLastWrites);
+    inject(
+        context,
+        SimulatedDisk::spoilTornWrite,
+        "give up",
+        disk -> {
+          context.hasGivenUpWrites = true;
+          disk.giveUpLastWrites();
+        });
   }
 
   /**
