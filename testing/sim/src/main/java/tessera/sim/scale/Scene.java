@@ -6,6 +6,10 @@ enum Scene {
   CALM,
   /** The busiest board's sequencer loses power for good. */
   KILL,
+  /** The busiest board's sequencer is killed, and restarts. */
+  RETURN,
+  /** The busiest board's sequencer stops cleanly, as in an upgrade, and restarts. */
+  UPGRADE,
   /** The busiest board's sequencer pauses for 3 s in every 6 s. */
   PAUSE,
   /** One datagram in a hundred is lost. */

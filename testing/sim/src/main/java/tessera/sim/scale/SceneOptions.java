@@ -12,7 +12,8 @@ final class SceneOptions {
   // measured gain; journal/experiments/cost-model.md compares them with real machines.
   @Option(
       names = "--scene",
-      description = "calm, kill, pause, loss, links, heal, power, surge, moves, join or boards.")
+      description =
+          "calm, kill, return, upgrade, pause, loss, links, heal, power, surge, moves, join or boards.")
   Scene scene = Scene.CALM;
 
   @Option(names = "--servers", description = "The size of the fleet.")

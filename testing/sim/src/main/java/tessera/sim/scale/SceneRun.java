@@ -244,6 +244,8 @@ final class SceneRun {
         output.accept("The busiest board's sequencer loses power.");
         sequencerOf(0).losePower();
       }
+      case RETURN -> takeDown("is killed.", machine -> machine.become(State.DEAD));
+      case UPGRADE -> takeDown("stops cleanly.", SimulatedMachine::stopCleanly);
       case PAUSE -> pauseRepeatedly(sequencerOf(0));
       case LOSS -> {
         output.accept("The network begins to lose 1% of datagrams.");
@@ -278,6 +280,16 @@ final class SceneRun {
     runFor(options.faultSeconds);
     output.accept("The fault ends.");
     end.run();
+  }
+
+  private void takeDown(String how, Consumer<SimulatedMachine> stop) {
+    SimulatedMachine machine = sequencerOf(0);
+    output.accept("The busiest board's sequencer " + how);
+    stop.accept(machine);
+    while (machine.isRunning()) {
+      measure(1);
+    }
+    during("It is down.", () -> {}, () -> restart(machine));
   }
 
   private void pauseRepeatedly(SimulatedMachine machine) {
