@@ -30,6 +30,8 @@ public final class RequirementChecks {
    */
   private static final int ONSET_SECONDS = 2;
 
+  private static final int GOODPUT_SECONDS = 5;
+
   private static final String VIEWS = "views_installed_total";
 
   /** One limit, and the figure that was measured against it. */
@@ -80,6 +82,33 @@ public final class RequirementChecks {
         .map(musts -> "calm p99 " + Text.millis(musts.calm().waits().millisAt(99)) + " ms");
   }
 
+  /** Sums up what the faults cost, and shows whether the generator kept up meanwhile. */
+  static Optional<String> recoveryLine(Report report) {
+    return Optional.of(new RequirementChecks(report))
+        .filter(musts -> musts.first.harm().hasVictim())
+        .map(
+            musts ->
+                Text.format(
+                    "worst %d s %,.0f/s (%.0f%%), longest wait %s ms, calm %s s after the fault's"
+                        + " end; %,.0f views; generator late by up to %s ms",
+                    GOODPUT_SECONDS,
+                    musts.worstGoodput(),
+                    musts.measure(Requirement.GOODPUT_PERCENT),
+                    Text.millis(musts.measure(Requirement.LONGEST_WAIT_MS)),
+                    Text.millis(musts.measure(Requirement.P99_BACK_SECONDS)),
+                    musts.measure(Requirement.VIEWS),
+                    Text.millis(report.between(0, musts.end).lateness().millisAt(100))));
+  }
+
+  /** Returns the lowest rate of confirmed edits in any few seconds from the first fault on. */
+  private double worstGoodput() {
+    return IntStream.rangeClosed(first.atSecond(), end - GOODPUT_SECONDS)
+        .mapToDouble(second -> report.between(second, second + GOODPUT_SECONDS).applied())
+        .map(applied -> applied / GOODPUT_SECONDS)
+        .min()
+        .orElse(Double.NaN);
+  }
+
   static Optional<String> surgeLine(Report report) {
     return Optional.of(new RequirementChecks(report))
         .filter(musts -> musts.first.harm() == FaultKind.SURGE)
@@ -120,6 +149,7 @@ public final class RequirementChecks {
       case CONFIRMED_PERCENT -> 100 * perSecond(Second::applied) / bestRate();
       case REFUSALS_P99_MS -> afterOnset().refusals().millisAt(99);
       case MODEST_P99_MS -> afterOnset().bystanders().millisAt(99);
+      case GOODPUT_PERCENT -> 100 * worstGoodput() / report.offeredPerSecond();
       case LONGEST_WAIT_MS -> report.between(0, end).waits().millisAt(100);
       case P99_TIMES -> timesCalm(Second::waits);
       case BYSTANDERS_P99_TIMES -> timesCalm(Second::bystanders);

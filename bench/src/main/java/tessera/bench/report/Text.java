@@ -124,6 +124,7 @@ final class Text {
     return Stream.of(
             RateSteps.rungs(report).stream().map(RateSteps.Rung::line),
             RequirementChecks.calmLine(report).stream(),
+            RequirementChecks.recoveryLine(report).stream(),
             RequirementChecks.surgeLine(report).stream(),
             RequirementChecks.of(report).stream().map(RequirementChecks.Finding::line))
         .flatMap(lines -> lines)

@@ -17,6 +17,8 @@ public enum Requirement {
   UNSTABLE_MIB("MiB held for resending by any server"),
   SENT_BYTES_TIMES("any server's bytes in any second, over its calm mean"),
   WHOLE_AGAIN_SECONDS("seconds until it has caught up"),
+  GOODPUT_PERCENT(
+      "edits confirmed in the worst 5 s from the fault on, in percent of those offered"),
   LONGEST_WAIT_MS("longest wait, ms"),
   P99_TIMES("p99 over its calm value"),
   BYSTANDERS_P99_TIMES("bystanders' p99 over its calm value"),
@@ -43,6 +45,6 @@ public enum Requirement {
   }
 
   public boolean isLowerBound() {
-    return this == HIGHEST_RATE || this == CONFIRMED_PERCENT;
+    return this == HIGHEST_RATE || this == CONFIRMED_PERCENT || this == GOODPUT_PERCENT;
   }
 }

@@ -110,6 +110,19 @@ final class RequirementChecksTest {
     assertThat(curves.svg()).contains("<path").doesNotContain("NaN");
   }
 
+  @Test
+  void goodputIsThatOfTheWorstFiveSecondsFromTheFaultOn() throws IOException {
+    Report run = run("pause-near-limit", second -> 2);
+    for (int second = 18; second < 35; second++) {
+      if (second != 22 && second != 25) {
+        run.tally().second(run.setup().seconds("warmup") + second).onApplied();
+      }
+    }
+
+    assertFinding(run, Requirement.GOODPUT_PERCENT, 60, false);
+    assertThat(run.brief()).contains("worst 5 s 1/s (60%)");
+  }
+
   private void metric(String name, String server, IntUnaryOperator bySecond) {
     for (int second = 0; second < 60; second++) {
       series.put(name, server, second, bySecond.applyAsInt(second));
