@@ -18,7 +18,7 @@ A tick lasts at least as long as the shortest of the log's last three syncs, up 
 
 ## Test
 
-`ShutdownAmidMovesTest.noMoveIsAbortedBesideVerySlowDisks` was expected to fail, and now passes on its own seed and on seeds 1 to 8.
+`ShutdownAmidMovesTest.noMoveIsAbortedBesideVerySlowDisks` was expected to fail, and now passes on its own seed and on seeds 1 to 8. `norIfTheirFrontLogsAreAsSlow` runs it with front logs. `InDoubtTest.anAbandonedHoldEndsWithinFifteenSecondsOnVerySlowDisks` bounds the cost.
 
 ## Cost
 
@@ -26,4 +26,4 @@ On such a disk, an abandoned hold is aborted up to four times later.
 
 ## What is left
 
-A voter goes only by its own disk. No independent tester has tried this fix.
+A voter goes only by its own disk, so it still falls into doubt if only its decider's disks are slow (`ShutdownAmidMovesTest.norIfOnlyTheDecidersDisksAreSlow`). The fix first removed the whole row from the known issues, which a review found to be wrong. No independent tester has tried this fix.

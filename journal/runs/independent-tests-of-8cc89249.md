@@ -44,3 +44,13 @@ These were read or seen once, and have not been reproduced.
 - A lagging member that replays a deletion may end a watch that began after the undeletion. `useBoard` does not open a board again after an undeletion, and `useOutcomes` may miss early outcomes of restored edits.
 - The feed budgets an old state by the board's present size. A cut of the history that the previous release made does not wait for a silent member.
 - Netty accepts one connection in a pass, so the test of the backlog in `StallTicker` probably never fires.
+
+## The review of the changed tests
+
+A reviewer read the last changes of tests at `6fbae4d4`, and had five objections.
+
+- `CollapseTest.aFleetThatIsSaturatedEverywhereKeepsItsGoodput` had begun to fail on its seed. It was replaced by a test of four seeds, with the old limit as an expected failure and a new limit that was chosen after seeing the figures. That was wrong: a failing fault test calls for a fix of the system.
+- `HealedPartitionTest.aSoleSurvivorsDeletionCountsLikeAnEdit` had become weaker.
+- The simulated operator adopted any server that was fenced after a write had been given up, and so could hide a wrong fence.
+- The [fix for slow disks](../bugs/slow-disks-put-a-voter-in-doubt.md) was partial, but its known issue had been removed.
+- `MirrorExampleTest` no longer compared the `seq` of a board that is made again.

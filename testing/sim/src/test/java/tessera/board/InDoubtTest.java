@@ -110,6 +110,24 @@ final class InDoubtTest extends MoveScenario {
   }
 
   @Test
+  void anAbandonedHoldEndsWithinFifteenSecondsOnVerySlowDisks() {
+    begin();
+    long syncNanos = ofSeconds(1).toNanos() * 6 / 10;
+    fleet.servers().forEach(it -> it.folder().disks().forEach(disk -> disk.slowDown(syncNanos)));
+    var move =
+        onceVia(D)
+            .withTimeout(ofSeconds(5))
+            .submit(east.part(cancel(SHIP)), west.part(book(SHIP, "B1", 0, 10)));
+    runUntilHeld(west, move);
+    fleet.crash(D);
+
+    fleet.runFor(ofSeconds(15));
+
+    assertThat(found(onceVia(H).withTimeout(ofSeconds(5)).read(west)).pending()).isEmpty();
+    assertThat(fleet.count(HOLDS_DROPPED) + fleet.count(COMMITS_LEARNED)).isPositive();
+  }
+
+  @Test
   void aVoteForAnEditThatTheDeciderKnowsNothingOfAbortsItForGood() {
     begin();
     var move = onceVia(D).submit(east.part(cancel(SHIP)), west.part(book(SHIP, "B1", 0, 10)));

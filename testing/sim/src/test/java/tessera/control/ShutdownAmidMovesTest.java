@@ -14,6 +14,7 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.base.ServerId;
 import tessera.sim.WithoutFrontLogs;
@@ -43,6 +44,27 @@ final class ShutdownAmidMovesTest extends FleetScenario {
     }
   }
 
+  @Test
+  void norIfTheirFrontLogsAreAsSlow() {
+    for (ServerId leaver : List.of(D, G)) {
+      stopAmidMoves(leaver, 0, () -> slowDownAllDisksOf(List.of(D, E, F, G, H, B)));
+      requireThatNoMoveWasAborted();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a voter goes only by its own disk", withExceptions = Violation.class)
+  void norIfOnlyTheDecidersDisksAreSlow() {
+    stopAmidMoves(G, 0, () -> slowDownAllDisksOf(List.of(D, E, F)));
+    requireThatNoMoveWasAborted();
+  }
+
+  private void slowDownAllDisksOf(List<ServerId> servers) {
+    for (ServerId server : servers) {
+      fleet.server(server).folder().disks().forEach(it -> it.slowDown(MILLISECONDS.toNanos(600)));
+    }
+  }
+
   private void requireThatNoMoveWasAborted() {
     List<Answer> aborted =
         edits.stream()
@@ -58,11 +80,17 @@ final class ShutdownAmidMovesTest extends FleetScenario {
   }
 
   private void stopAmidMoves(ServerId leaver, long noticeNanos, long syncMillis) {
+    long nanos = MILLISECONDS.toNanos(syncMillis);
+    stopAmidMoves(
+        leaver, noticeNanos, () -> fleet.servers().forEach(it -> it.disk().slowDown(nanos)));
+  }
+
+  private void stopAmidMoves(ServerId leaver, long noticeNanos, Runnable slowDown) {
     begin(1, 9);
     SimulatedBoard east = fleet.createBoard("east", D, E, F);
     SimulatedBoard north = fleet.createBoard("north", G, H, B);
     fleet.runFor(CALM);
-    fleet.servers().forEach(server -> server.disk().slowDown(MILLISECONDS.toNanos(syncMillis)));
+    slowDown.run();
 
     keepMoving(east, north, 40);
     fleet.server(leaver).terminate(noticeNanos, () -> {});
