@@ -11,4 +11,4 @@ Raising the format to 14 changed the simulator's random draws, and some scenario
 | `ShutdownAmidMovesTest.noMoveFailsWhenItsCoordinatorStops` | It passes on 24 seeds. | At `ca4b5539` one move of 120 was aborted on its own seed, as in the known bug with slower disks. It failed again at `3c6f77a9`, and was then traced. | None. [The cause is fixed](../bugs/slow-disks-put-a-voter-in-doubt.md). |
 | `HealedPartitionTest.aSoleSurvivorsDeletionCountsLikeAnEdit` | It is newer. | On seed 3 the old side was fenced before the survivor asked it, and so no longer said that it works. The survivor then served, with its deletion, and the old side had no change of its own. The test had required both sides to be fenced. | It requires that of the old side, which is the promise. |
 | `SwarmTest`, seed 1457 | It passes. | `give-up-last-write` now begins a new era. A server then got a disk from before that era, and was rightly fenced until `server adopt`. The simulated operator did not know of the era, and so never adopted it. | It now does what the manual says. No check has changed. |
-| `CollapseTest.aFleetThatIsSaturatedEverywhereKeepsItsGoodput` | It passes on its own seed, 7, and fails on 1, 2 and 3. | It wants a p99 of under 2,500 ms on quiet boards. On those four seeds the release has 1,910, 4,041, 3,100 and 3,983 ms, and `3c6f77a9` has 2,660, 4,973, 2,351 and 2,276 ms. So the release missed that limit too, and passed by its seed. | `SaturatedFleetTest` runs all four. Each must keep the goodput, and their mean p99 must be under the release's. The limit of 2,500 ms on each is an expected failure, and a known issue. On seed 7 alone that is weaker than before. |
+| `CollapseTest.aFleetThatIsSaturatedEverywhereKeepsItsGoodput` | It passes on its own seed, 7, and fails on 1, 2 and 3. | It wants a p99 of under 2,500 ms on quiet boards. On those four seeds the release has 1,910, 4,041, 3,100 and 3,983 ms, and `3c6f77a9` has 2,660, 4,973, 2,351 and 2,276 ms. So the release missed that limit too, and passed by its seed. | It was first replaced by a weaker test with an expected failure, which was wrong: the limit had found a real bug. [That is fixed](../bugs/clients-leave-busy-servers.md), and the test is back with its seed, workload and limits. `SaturatedFleetTest` holds seeds 1, 2 and 3 to the same limits. On 16 seeds the two versions did not differ. |

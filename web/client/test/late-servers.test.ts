@@ -52,6 +52,21 @@ describe("a server that talks but is slow to listen", () => {
     expect(notes.current().server?.name).not.toBe("s1");
   });
 
+  test("is kept while it says that it is only busy", async () => {
+    const notes = await openNotes();
+    cluster.busy.add("s1");
+    notes.edit(APPEND);
+    await world.run(50);
+    cluster.inputMillis.s1 = 700;
+
+    for (let i = 0; i < 10; i++) {
+      notes.edit(APPEND);
+      await runAmidEvents(400);
+    }
+
+    expect(new Set(cluster.requests("edit").map((edit) => edit.server))).toEqual(new Set(["s1"]));
+  });
+
   test("is not confused with a board that is slow", async () => {
     const notes = await openNotes();
     cluster.orderMillis = () => 3_000;

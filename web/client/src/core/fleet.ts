@@ -21,6 +21,8 @@ const AVOID_MILLIS = 5_000;
 const AVOID_OVERLOADED_MILLIS = 2_000;
 /** How long a server that is slow to listen is avoided. */
 const SHUN_MILLIS = 10_000;
+/** For how long a server that has said that it is busy is not left for being late. */
+const BUSY_MILLIS = 1_000;
 /** A request that fails for less than this is probably waiting for an ordinary failover. */
 const REDIAL_AFTER_MILLIS = 2_000;
 /** The least time between two connections to one URL, if the first one is still open. */
@@ -52,6 +54,7 @@ interface Known {
   /** A silent link that has been replaced. It stays open, since it may only be slow. */
   former?: Link;
   avoidedUntil: number;
+  busyUntil?: number;
   /** Whether the cluster gives this URL for exactly one server. Any other may be a load balancer. */
   isDirect?: boolean;
 }
@@ -221,7 +224,9 @@ export class Fleet implements LinkOwner, Home {
 
   heed(board: string, link: Link, answer: Answer<{ status: string }>): void {
     if (this.closed) return;
-    if (answer.slow) this.onLatePong(link);
+    const known = this.#byUrl.get(link.server.url);
+    if (known !== undefined && answer.busy) known.busyUntil = this.environment.now() + BUSY_MILLIS;
+    if (answer.slow) this.#shun(link);
     if (isRetryable(answer)) {
       // Ignore hints here: two servers in a minority partition would redirect to each other
       // forever.
@@ -341,11 +346,16 @@ export class Fleet implements LinkOwner, Home {
     this.connection.invalidate();
   }
 
-  /**
-   * Leaves a server that is late or says that it is slow, but only one at a time. If more are late, the cause is this client's
-   * network or the fleet's load, and moving would only add work.
-   */
   onLatePong(link: Link): void {
+    const busyUntil = this.#byUrl.get(link.server.url)?.busyUntil;
+    if (busyUntil === undefined || busyUntil <= this.environment.now()) this.#shun(link);
+  }
+
+  /**
+   * Leaves a server that is late or says that it is slow, but only one at a time. If more are late,
+   * the cause is this client's network or the fleet's load, and moving would only add work.
+   */
+  #shun(link: Link): void {
     const known = this.#byUrl.get(link.server.url);
     const now = this.environment.now();
     if (known?.link !== link || !known.isDirect || now < this.#shunsUntil) return;

@@ -33,6 +33,7 @@ export type Ok<Fields> = { readonly status: "ok" } & Fields;
 export type Answer<Success = Ok<object>> = (Success | Denial) & {
   readonly try?: string;
   readonly slow?: boolean;
+  readonly busy?: boolean;
 };
 
 export type Verdict =

@@ -88,6 +88,7 @@ export class ModelCluster {
   readonly inputMillis: Record<ServerName, number> = { s1: 0, s2: 0, s3: 0 };
   /** The servers that say so in their answers. */
   readonly slow = new Set<ServerName>();
+  readonly busy = new Set<ServerName>();
   /** How fast a client's uplink is, which all of its connections share. */
   uplinkBytesPerMilli = Number.POSITIVE_INFINITY;
   /** How long a message that holds a board's state keeps its connection busy. */
@@ -311,7 +312,8 @@ export class ModelCluster {
     else {
       const sooner = this.sequencer === connection.server ? undefined : this.sequencer;
       const slow = this.slow.has(connection.server) || undefined;
-      this.#world.after(this.orderMillis(), () => answer({ ...order(), try: sooner, slow }));
+      const busy = this.busy.has(connection.server) || undefined;
+      this.#world.after(this.orderMillis(), () => answer({ ...order(), try: sooner, slow, busy }));
     }
   }
 

@@ -310,9 +310,9 @@ final class ConnectionPool implements ServerLink.Owner {
 
   @Override
   public void onLatePong(ServerLink link) {
-    // If most servers keep this session waiting, the fleet is busy, and moving would only add work.
+    // If the server is only busy, or most keep this session waiting, moving would only add work.
     long late = open.values().stream().filter(it -> !it.equals(link) && it.isLate()).count();
-    if (late == 0 || 2 * late < open.size() - 1) {
+    if (!link.server().isBusy(environment.nanos()) && (late == 0 || 2 * late < open.size() - 1)) {
       routingTable.shunIfFew(link.server(), environment.nanos());
     }
   }

@@ -123,6 +123,8 @@ abstract class RetryingRequest implements ServerLink.Call {
     isResend = false;
     if (answer.isSlow) {
       pool.routingTable.shunIfFew(link.server(), pool.environment.nanos());
+    } else if (answer.isBusy) {
+      link.server().onBusy(pool.environment.nanos());
     }
     if (!answer.reason.equals(ServerLink.UNREACHABLE)) {
       silences = 0;

@@ -20,6 +20,7 @@ final class ServerMessage {
   long retryAfterMillis;
   String sooner = "";
   boolean isSlow;
+  boolean isBusy;
   long timeMillis;
   boolean isTimeUncertain;
   long expiresAtMillis;
@@ -128,6 +129,7 @@ final class ServerMessage {
       case "retryAfterMs" -> retryAfterMillis = in.integer();
       case "try" -> sooner = in.string();
       case "slow" -> isSlow = in.verbatim().equals("true");
+      case "busy" -> isBusy = in.verbatim().equals("true");
       case "time" -> timeMillis = in.integer();
       case "timeUncertain" -> isTimeUncertain = in.flag();
       case "expiresAt" -> expiresAtMillis = in.integer();

@@ -50,6 +50,19 @@ final class LateServerTest {
   }
 
   @Test
+  void oneThatSaysItIsBusyIsLeftOnlyOnceItHasStoppedSayingSo() {
+    var unused = session.edit(EAST);
+    world.next().answer("'status':'confirmed','seqs':{'east':1},'busy':true");
+    sendToLateServer(EAST);
+
+    passAmidEvents(900);
+    assertThat(serversAsked()).isEmpty();
+
+    passAmidEvents(700);
+    assertThat(serversAsked()).containsExactly("s2");
+  }
+
+  @Test
   void aSlowBoardIsNotTakenForIt() {
     var unused = session.edit(EAST);
     Request first = world.next();

@@ -58,7 +58,7 @@ final class MarkChange {
     this.fleet = fleet;
     this.deadlines = deadlines;
     this.deadlineNanos = deadlineNanos;
-    this.answer = given -> reply.accept(new Reply(given, null, false, isOvertaken));
+    this.answer = given -> reply.accept(new Reply(given, null, Reply.Pace.NORMAL, isOvertaken));
   }
 
   void begin(Sending sending) {

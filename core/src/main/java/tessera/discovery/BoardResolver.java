@@ -297,7 +297,9 @@ public final class BoardResolver {
     if (relief != null) {
       reply.accept(
           new Reply(
-              RoutingRefusals.catchingUp("this server can't keep up; ask another"), relief, true));
+              RoutingRefusals.catchingUp("this server can't keep up; ask another"),
+              relief,
+              Reply.Pace.SLOW));
     } else {
       router.submit(route, local, request, deadlineNanos, failures, reply);
     }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import tessera.api.Reply;
 import tessera.base.ServerId;
 import tessera.liveness.Liveness;
 import tessera.liveness.Liveness.Verdict;
@@ -129,8 +130,11 @@ public final class MonitoredServers {
     return !liveness.hasRoom(server);
   }
 
-  boolean sendsClientsAway() {
-    return liveness.sendsClientsAway();
+  Reply.Pace ownPace() {
+    if (liveness.sendsClientsAway()) {
+      return Reply.Pace.SLOW;
+    }
+    return liveness.keepsClients() ? Reply.Pace.BUSY : Reply.Pace.NORMAL;
   }
 
   public boolean isSlow(ServerId server) {

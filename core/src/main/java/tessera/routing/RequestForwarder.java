@@ -479,8 +479,8 @@ final class RequestForwarder {
       if (onDone != null) {
         onDone.run();
       }
-      boolean isSlow = monitoredServers.sendsClientsAway() && request instanceof Request.Edit;
-      var last = new Reply(answer, sooner, isSlow);
+      var pace = request instanceof Request.Edit ? monitoredServers.ownPace() : Reply.Pace.NORMAL;
+      var last = new Reply(answer, sooner, pace);
       if (answer instanceof Answer.Refused
           || answer instanceof Answer.Unknown
           || (answer instanceof Answer.Invalid invalid && invalid.isGoneHere())) {

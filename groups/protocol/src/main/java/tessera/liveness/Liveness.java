@@ -65,6 +65,11 @@ public interface Liveness {
     return false;
   }
 
+  /** Returns whether this server is saturated, and the others have no time for its clients. */
+  default boolean keepsClients() {
+    return false;
+  }
+
   /** Returns whether a server is slow because it is about to stop. */
   boolean isStopping(ServerId server);
 

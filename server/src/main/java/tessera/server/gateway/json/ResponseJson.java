@@ -118,8 +118,8 @@ public final class ResponseJson {
     if (reply.sooner() != null) {
       json.field("try", reply.sooner().toString());
     }
-    if (reply.isSlow()) {
-      json.field("slow", true);
+    if (reply.pace() != Reply.Pace.NORMAL) {
+      json.field(reply.pace() == Reply.Pace.SLOW ? "slow" : "busy", true);
     }
   }
 

@@ -98,8 +98,8 @@ final class ApiJson {
     if (reply.sooner() != null) {
       json.put("try", reply.sooner().name());
     }
-    if (reply.isSlow()) {
-      json.put("slow", true);
+    if (reply.pace() != Reply.Pace.NORMAL) {
+      json.put(reply.pace() == Reply.Pace.SLOW ? "slow" : "busy", true);
     }
     Answer answer = reply.answer();
     if (answer instanceof Answer.Confirmed confirmed) {

@@ -126,6 +126,19 @@ class CollapseTest {
   }
 
   @Test
+  void aFleetThatIsSaturatedEverywhereKeepsItsGoodput() {
+    List<Sample> samples =
+        run(
+            "--scene surge --servers 12 --pipelined --busiest-rate 1000 --cost 2.3"
+                + " --fault-seconds 16 --seconds 0 --every 4");
+
+    Sample last = last(samples);
+    assertThat(last.waiting()).as("the surge exceeds the capacity").isGreaterThan(5_000);
+    assertThat(last.done() / last.seconds()).isGreaterThan(5_900);
+    assertThat(Sample.percentileMillis(last.latencies().onQuietBoards(), 99)).isLessThan(2_500);
+  }
+
+  @Test
   void aSurgeOfMovesWaitsOutsideAndDoesNotHoldUpOtherEdits() {
     List<Sample> samples =
         run(
