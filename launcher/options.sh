@@ -84,6 +84,10 @@ add_server_options() {
   # compiling and slow the first seconds of load. Give them in TESSERA_JAVA_OPTS only to a trained
   # server with cores to spare. See journal/experiments/last-trims.md.
   options+=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9)
+  # New classes and compiled code would start a collection just as a failure takes new paths, and the
+  # serial collector stops the server for it. A code cache that is nine tenths full is still swept.
+  options+=(-XX:MetaspaceSize=256m)
+  if ((java_version >= 20)); then options+=(-XX:SweeperThreshold=100); fi
   if ((cores == 1)) && [[ $OSTYPE == linux* ]]; then
     # The serial collector stops the server to grow the heap.
     options+=(-XX:InitialRAMPercentage=25)

@@ -83,6 +83,17 @@ final class LauncherOptionsTest {
         .doesNotContain("-XX:PerMethodTrapLimit=1");
   }
 
+  @Test
+  void newClassesAndCompiledCodeStartNoCollection() throws IOException {
+    // Before Java 20 the threshold starts a concurrent sweeper, which stops nothing.
+    assertThat(javaArgumentsFor("server")).noneMatch(it -> it.contains("SweeperThreshold"));
+
+    Files.writeString(home.resolve("release"), "JAVA_VERSION=\"21\"\n");
+
+    assertThat(javaArgumentsFor("server"))
+        .contains("-XX:MetaspaceSize=256m", "-XX:SweeperThreshold=100");
+  }
+
   private List<String> javaArgumentsFor(String... arguments) throws IOException {
     var command = new ArrayList<>(List.of("bash", home.resolve("tessera").toString()));
     command.addAll(List.of(arguments));
