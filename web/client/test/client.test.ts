@@ -445,10 +445,20 @@ describe("retries", () => {
     expect(edit.state.status).toBe("confirmed");
   });
 
+  test("stay within half a second of each other for ten seconds", async () => {
+    cluster.fate = () => "refused";
+    north.edit(book(AURORA));
+    for (let round = 0; round < 19; round++) {
+      cluster.received.length = 0;
+      await world.run(520);
+      expect(cluster.requests("edit")).not.toHaveLength(0);
+    }
+  });
+
   test("back off to seconds", async () => {
     cluster.fate = () => "refused";
     north.edit(book(AURORA));
-    await world.run(10_000);
+    await world.run(60_000);
     cluster.received.length = 0;
     await world.run(15_000);
     expect(cluster.requests("edit").length).toBeLessThanOrEqual(10);

@@ -7,6 +7,9 @@ const PROMPT_RETRIES = 2;
 const FIRST_DELAY_MILLIS = 10;
 const EARLY_DELAY_MILLIS = 100;
 const MAX_DELAY_MILLIS = 3_000;
+/** A request's longer delays are at most a twentieth of the time since its first failure. */
+const BRIEF_DELAY_MILLIS = 500;
+const LONG_DELAY_DIVISOR = 20;
 
 const MAX_GRACE_MILLIS = 600_000;
 
@@ -22,10 +25,13 @@ const REFILL_MILLIS = 200;
 export class Backoff {
   failures = 0;
   readonly #environment: Environment;
+  readonly #briefDelayMillis: number;
   #firstFailureAt = 0;
 
-  constructor(environment: Environment) {
+  /** @param briefDelayMillis the delay beyond which the growth is much slower */
+  constructor(environment: Environment, briefDelayMillis = MAX_DELAY_MILLIS) {
     this.#environment = environment;
+    this.#briefDelayMillis = briefDelayMillis;
   }
 
   get isPrompt(): boolean {
@@ -42,7 +48,9 @@ export class Backoff {
     if (this.failures++ === 0) this.#firstFailureAt = now;
     if (this.isPrompt && retryAfterMs === 0) return 0;
     const early = Math.min(EARLY_DELAY_MILLIS, FIRST_DELAY_MILLIS * 2 ** (this.failures - 1));
-    const half = Math.min(MAX_DELAY_MILLIS, Math.max(early, (now - this.#firstFailureAt) / 3)) / 2;
+    const failingMillis = now - this.#firstFailureAt;
+    const limit = Math.max(this.#briefDelayMillis, failingMillis / LONG_DELAY_DIVISOR);
+    const half = Math.min(MAX_DELAY_MILLIS, limit, Math.max(early, failingMillis / 3)) / 2;
     return Math.max(retryAfterMs, half) + half * this.#environment.random();
   }
 }
@@ -126,7 +134,7 @@ export class Retries {
   ) {
     this.#environment = environment;
     this.#budget = budget;
-    this.#backoff = new Backoff(environment);
+    this.#backoff = new Backoff(environment, BRIEF_DELAY_MILLIS);
     this.#notBefore = notBefore;
     this.#deadline = deadline;
   }

@@ -44,7 +44,7 @@ final class ConnectionPool implements ServerLink.Owner {
   private final Set<ServerLink> leaving = new LinkedHashSet<>();
 
   /** Counts the connections that could not be opened since the session's last success. */
-  private final Backoff reconnects = new Backoff();
+  private final Backoff reconnects = Backoff.forConnections();
 
   private long nextConnectNanos;
   private long nextDisusedReplacementNanos;

@@ -30,13 +30,25 @@ final class RetryPolicyTest {
   }
 
   @Test
+  void aBoardThatIsBackWithinTenSecondsIsTriedWithinHalfASecond() {
+    var unused = session.edit(EAST);
+    long beganAt = world.millis;
+
+    for (long triedAt = beganAt; triedAt - beganAt < 10_000; triedAt = world.millis) {
+      world.next().fail("refused", "in_doubt");
+      assertThat(world.millis - triedAt).isLessThan(510);
+    }
+  }
+
+  @Test
   void aLongOutageIsProbedByOneEditEveryFewSeconds() {
     var outcomes = unordered(1_000);
     world.pass(5);
     assertThat(world.requests).hasSize(8);
     takeAll().forEach(request -> request.fail("unknown", "no_outcome"));
 
-    assertThat(refuseFor(10_000)).isLessThan(25);
+    assertThat(refuseFor(10_000)).isLessThan(40);
+    assertThat(refuseFor(50_000)).isLessThan(60);
     assertThat(refuseFor(20_000)).isBetween(6, 14);
 
     world.next().confirm("east", 1);
