@@ -137,6 +137,15 @@ final class Faults {
         }
         yield () -> cluster.start(name);
       }
+      case ZONE -> {
+        List<String> zone = cluster.namesInZoneOf(name);
+        zone.forEach(cluster::kill);
+        yield () -> {
+          for (String server : zone) {
+            cluster.start(server);
+          }
+        };
+      }
       case ADD -> {
         cluster.addOnePerZone();
         yield this::printServers;

@@ -226,6 +226,10 @@ public final class LocalCluster implements AutoCloseable {
     return List.copyOf(addresses.keySet());
   }
 
+  public List<String> namesInZoneOf(String name) {
+    return names().stream().filter(other -> zoneOf(other) == zoneOf(name)).toList();
+  }
+
   public List<URI> urls() {
     return names().stream().map(this::url).toList();
   }

@@ -7,6 +7,7 @@ public enum FaultKind {
   NONE(""),
   KILL("killed"),
   WIPE("killed and wiped"),
+  ZONE("killed with its zone"),
   PAUSE("paused"),
   STALL("on a stalled disk"),
   MUTE("not heard"),
@@ -30,6 +31,7 @@ public enum FaultKind {
   /** Whether the fault makes one server fall behind, so that it has to recover. */
   public boolean hasVictim() {
     return this != NONE
+        && this != ZONE
         && this != LOSE
         && this != CROWD
         && this != SURGE
