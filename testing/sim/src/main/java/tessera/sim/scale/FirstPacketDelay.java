@@ -14,11 +14,13 @@ import tessera.sim.world.EventQueue;
 final class FirstPacketDelay {
   private final Map<Set<ServerId>, Long> openNanos = new HashMap<>();
   private final EventQueue timeline;
+  private final long fromNanos;
   private final long maxNanos;
   private final RandomGenerator random;
 
-  FirstPacketDelay(EventQueue timeline, long maxNanos, RandomGenerator random) {
+  FirstPacketDelay(EventQueue timeline, long afterNanos, long maxNanos, RandomGenerator random) {
     this.timeline = timeline;
+    this.fromNanos = timeline.nanos() + afterNanos;
     this.maxNanos = maxNanos;
     this.random = random;
   }
@@ -28,7 +30,7 @@ final class FirstPacketDelay {
         from.equals(to)
             ? 0
             : openNanos.computeIfAbsent(
-                Set.of(from, to), unused -> timeline.nanos() + random.nextLong(maxNanos));
+                Set.of(from, to), unused -> timeline.nanos() < fromNanos ? 0 : timeline.nanos() + random.nextLong(maxNanos));
     if (dueNanos <= timeline.nanos()) {
       arrival.run();
     } else {

@@ -1,6 +1,7 @@
 package tessera.sim.scale;
 
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The measurements of one interval of a scene, which make one line of output.
@@ -17,7 +18,8 @@ record Sample(
     long waiting,
     long resends,
     long connections,
-    OpenLoopClients.Latencies latencies) {
+    OpenLoopClients.Latencies latencies,
+    FeedConsumers.@Nullable Reading feed) {
   static final String HEADING =
       "   s  cpu% mean/max  ready  dgrams/s out  max in  seed in  dropped  suspicions  views"
           + "  done/s  dgrams each  waiting  resends  conns     quiet ms      busy ms     moves ms"
@@ -31,7 +33,7 @@ record Sample(
     return String.format(
         Locale.ROOT,
         "%4d %10.0f/%-3.0f %6d %13.0f %7.0f %8.0f %8d %11d %6d %7d %12.1f %8d %8d %6d %12s %12s %12s"
-            + " %8d",
+            + " %8d%s",
         second,
         machines.meanCpuPercent(),
         machines.maxCpuPercent(),
@@ -50,7 +52,8 @@ record Sample(
         medianAndP99(latencies.onQuietBoards()),
         medianAndP99(latencies.onBusyBoards()),
         medianAndP99(latencies.ofMoves()),
-        longestMillis());
+        longestMillis(),
+        feed == null ? "" : feed.toText(seconds));
   }
 
   long longestMillis() {

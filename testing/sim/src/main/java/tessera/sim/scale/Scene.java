@@ -28,6 +28,8 @@ enum Scene {
   SURGE,
   /** For a while, there is one more move for each edit. */
   MOVES,
+  /** Consumers begin to follow the feed of all boards. */
+  FEED,
   /** All servers start within 5 s, and the cluster is founded 5 s later. */
   JOIN,
   /** Many clients create all the boards at once. */

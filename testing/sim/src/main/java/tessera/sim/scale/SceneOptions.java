@@ -13,7 +13,7 @@ final class SceneOptions {
   @Option(
       names = "--scene",
       description =
-          "calm, kill, return, upgrade, pause, loss, links, heal, power, surge, moves, join or boards.")
+          "calm, kill, return, upgrade, pause, loss, links, heal, power, surge, moves, feed, join or boards.")
   Scene scene = Scene.CALM;
 
   @Option(names = "--servers", description = "The size of the fleet.")
@@ -77,6 +77,9 @@ final class SceneOptions {
       description = "In links, how many pairs of servers lose contact. Half lose one direction.")
   int brokenLinks = 10;
 
+  @Option(names = "--consumers", description = "In feed, how many consumers share the boards.")
+  int consumers = 4;
+
   @Option(names = "--clients", description = "How many clients create boards, each 512 at a time.")
   int clients = 26;
 
@@ -128,7 +131,7 @@ final class SceneOptions {
   // journal/decisions/cold-start.md.
   @Option(
       names = "--first-packet-millis",
-      description = "In join, the longest delay of the first datagrams between two machines.")
+      description = "In join and feed, the longest delay of the first datagrams between two machines.")
   int firstPacketMillis;
 
   @Option(names = "--seconds", description = "How long to run after the scene's last event.")

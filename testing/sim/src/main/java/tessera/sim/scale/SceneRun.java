@@ -52,6 +52,7 @@ final class SceneRun {
   private final OpenLoopClients load;
   private final BoardCreators creators;
   private final MetricMeans metrics;
+  private final FeedConsumers consumers;
   private final List<Sample> samples = new ArrayList<>();
   private FleetGauges gauges;
   private OpenLoopClients.Latencies latencies;
@@ -73,6 +74,7 @@ final class SceneRun {
     this.planners = new PlannerSessions(fleet, options.pipelined, random.split());
     this.load = new OpenLoopClients(fleet.timeline(), workload, planners, random.split());
     this.creators = new BoardCreators(fleet, workload.boards());
+    this.consumers = new FeedConsumers(fleet);
     this.gauges = new FleetGauges(fleet);
     this.latencies = load.newLatencies();
   }
@@ -103,17 +105,22 @@ final class SceneRun {
   private void joinTogether() {
     cutPower();
     restorePower();
-    if (options.firstPacketMillis > 0) {
-      var delay =
-          new FirstPacketDelay(
-              fleet.timeline(), options.firstPacketMillis * MILLIS, random.split());
-      fleet.machines().forEach(machine -> machine.setFirstPacketDelay(delay));
-    }
+    delayFirstPacketsAfter(0);
     fleet
         .timeline()
         .after(options.startSeconds * SECONDS + FOUNDING_DELAY_NANOS, this::foundCluster);
     startMeasuring();
     runFor(options.seconds);
+  }
+
+  /** The paths that are used before that time are open from the start. */
+  private void delayFirstPacketsAfter(long nanos) {
+    if (options.firstPacketMillis > 0) {
+      var delay =
+          new FirstPacketDelay(
+              fleet.timeline(), nanos, options.firstPacketMillis * MILLIS, random.split());
+      fleet.machines().forEach(machine -> machine.setFirstPacketDelay(delay));
+    }
   }
 
   private void foundCluster() {
@@ -168,6 +175,7 @@ final class SceneRun {
     setUpBoards();
     startCharging(false);
     startStealing();
+    delayFirstPacketsAfter(WARM_UP_NANOS + options.every * SECONDS);
     startLoad();
     if (options.scene != Scene.CALM) {
       runFor(options.every);
@@ -252,6 +260,10 @@ final class SceneRun {
         fleet.machines().forEach(machine -> machine.setLoss(LOSS));
       }
       case NARROW -> narrowLinkOf(sequencerOf(NARROWED_RANK));
+      case FEED -> {
+        output.accept(options.consumers + " consumers begin to follow the feed.");
+        consumers.start(options.consumers, options.seed);
+      }
       case LINKS ->
           during(
               options.brokenLinks + " links break.",
@@ -438,7 +450,8 @@ final class SceneRun {
             isCreating ? workload.boards().size() - creators.created() : load.waiting(),
             sum(Counters::resends) - resends,
             sum(Counters::connections) - connections,
-            latencies);
+            latencies,
+            consumers.read());
     latencies = load.newLatencies();
     samples.add(sample);
     output.accept(sample.toLine() + metrics.read());
