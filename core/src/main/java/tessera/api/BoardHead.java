@@ -49,6 +49,12 @@ public record BoardHead(
     return new BoardHead(Trust.UNSURE, seq, sinceSeq, era, bytes, isDeleted);
   }
 
+  /** Whether the two differ only in the board's size. */
+  public boolean standsAs(BoardHead other) {
+    return equals(
+        new BoardHead(other.trust, other.seq, other.sinceSeq, other.era, bytes, other.isDeleted));
+  }
+
   /** Counts the edits after this {@code seq}, as far as they follow the last jump. */
   public long editsAfter(long other) {
     return Math.max(0, seq - Math.max(other, sinceSeq));

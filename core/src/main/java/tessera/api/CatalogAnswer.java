@@ -19,7 +19,8 @@ public sealed interface CatalogAnswer extends Answer {
     PAGE,
     MATCHES,
     SUMS,
-    REVISION
+    REVISION,
+    FEED_HEADS
   }
 
   void write(Encoder out);
@@ -43,7 +44,9 @@ public sealed interface CatalogAnswer extends Answer {
       case JUMP -> new Jump(in.number());
       case STATE -> State.read(in);
       case SURVEYED -> new Surveyed(in.list(Surveyed.Word::read));
-      case HEADS -> new Heads(in.list(Heads.Entry::read), in.string(), in.flag(), in.flag());
+      case HEADS -> Heads.read(in);
+      case FEED_HEADS ->
+          new FeedHeads(Heads.read(in), FeedHeads.Routes.read(in), SurveyMark.read(in), in.flag());
       case PAGE ->
           new Page(
               in.list(FeedEvent::read), FeedCursor.read(in), in.number(), in.list(Decoder::string));
@@ -231,13 +234,63 @@ public sealed interface CatalogAnswer extends Answer {
       return entries.stream().mapToLong(Entry::bytes).sum();
     }
 
+    private static Heads read(Decoder in) {
+      return new Heads(in.list(Entry::read), in.string(), in.flag(), in.flag());
+    }
+
     @Override
     public void write(Encoder out) {
-      out.choice(Kind.HEADS)
-          .list(entries, Entry::write)
-          .string(next)
-          .flag(isFresh)
-          .flag(hasAllNames);
+      writeFields(out.choice(Kind.HEADS));
+    }
+
+    private void writeFields(Encoder out) {
+      out.list(entries, Entry::write).string(next).flag(isFresh).flag(hasAllNames);
+    }
+  }
+
+  /**
+   * The heads of a consumer's boards, and how to reach those.
+   *
+   * @param isOmitted whether the entries are left out, since they are as in the last answer
+   */
+  record FeedHeads(Heads heads, FeedHeads.Routes routes, SurveyMark mark, boolean isOmitted)
+      implements CatalogAnswer {
+    /**
+     * The relays of a consumer's boards.
+     *
+     * @param relays for each, the servers to try
+     * @param numbers for each entry of the heads its relay, counted from 1, or 0 for none
+     */
+    public record Routes(List<List<Report.Site>> relays, List<Integer> numbers) {
+      public static final Routes DIRECT = new Routes(List.of(), List.of());
+
+      /** Returns no server if that entry's board is to be asked directly. */
+      public List<Report.Site> relayOf(int entry) {
+        int number = entry < numbers.size() ? numbers.get(entry) : 0;
+        return number > 0 && number <= relays.size() ? relays.get(number - 1) : List.of();
+      }
+
+      private static Routes read(Decoder in) {
+        return new Routes(in.list(from -> from.list(Report.Site::read)), in.list(Decoder::int31));
+      }
+
+      private void write(Encoder out) {
+        out.list(relays, (relay, to) -> to.list(relay, Report.Site::write));
+        out.list(numbers, (number, to) -> to.number(number));
+      }
+    }
+
+    @Override
+    public long bytes() {
+      return heads.bytes();
+    }
+
+    @Override
+    public void write(Encoder out) {
+      heads.writeFields(out.choice(Kind.FEED_HEADS));
+      routes.write(out);
+      mark.write(out);
+      out.flag(isOmitted);
     }
   }
 

@@ -8,11 +8,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.app.SearchingApp;
-import tessera.base.Address;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.base.MalformedException;
-import tessera.base.ServerId;
 
 /**
  * A request about boards' marks, their listing, the feed or a search. Only a cluster of format 13
@@ -38,7 +36,8 @@ public sealed interface CatalogRequest extends Request {
     SUM_HEADS,
     READ_REVISION,
     CONFIGURE,
-    RETAIN
+    RETAIN,
+    FOLLOW_HEADS
   }
 
   void write(Encoder out);
@@ -63,8 +62,7 @@ public sealed interface CatalogRequest extends Request {
       case FIND -> new Find(in.string(), readSearch(in));
       case SURVEY_HEADS ->
           new SurveyHeads(
-              in.list(
-                  from -> new Report.Site(ServerId.read(from), Address.read(from), from.string())),
+              in.list(Report.Site::read),
               in.number(),
               in.list(Decoder::int31),
               in.list(SurveyHeads.Scan::read));
@@ -76,6 +74,8 @@ public sealed interface CatalogRequest extends Request {
               in.string(),
               in.int31());
       case LIST_HEADS -> new ListHeads(BoardSelection.read(in), in.flag());
+      case FOLLOW_HEADS ->
+          new FollowHeads(BoardSelection.read(in), in.flag(), SurveyMark.read(in), in.flag());
       case LIST_CANDIDATES -> new ListCandidates(BoardSelection.read(in), readSearch(in));
       case CHANGES ->
           new Changes(
@@ -349,13 +349,7 @@ public sealed interface CatalogRequest extends Request {
     @Override
     public void write(Encoder out) {
       out.choice(Kind.SURVEY_HEADS)
-          .list(
-              servers,
-              (site, to) -> {
-                site.server().write(to);
-                site.address().write(to);
-                to.string(site.zone());
-              })
+          .list(servers, Report.Site::write)
           .number(timeoutMillis)
           .list(labelled, (group, to) -> to.number(group))
           .list(scans, (scan, to) -> writeSearch(scan.search(), to.string(scan.glob())));
@@ -397,6 +391,23 @@ public sealed interface CatalogRequest extends Request {
     public void write(Encoder out) {
       selection.write(out.choice(Kind.LIST_HEADS));
       out.flag(isFresh);
+    }
+  }
+
+  /**
+   * Works like {@link ListHeads} from format 14 on, for {@link CatalogAnswer.FeedHeads}.
+   *
+   * @param isFresh whether the survey must begin after the consumer's request
+   * @param mark that of the last answer to this request of a consumer. A later survey is awaited
+   * @param mayOmit whether heads that are all as in that answer need not be listed
+   */
+  record FollowHeads(BoardSelection selection, boolean isFresh, SurveyMark mark, boolean mayOmit)
+      implements ToKeeper {
+    @Override
+    public void write(Encoder out) {
+      selection.write(out.choice(Kind.FOLLOW_HEADS));
+      mark.write(out.flag(isFresh));
+      out.flag(mayOmit);
     }
   }
 

@@ -45,6 +45,7 @@ public final class Catalog {
   private final HeadReporter reporter;
   private final HeadKeeper heads;
   private final KeeperChoice keepers;
+  private final FeedReads reads;
   private final FeedRequests feeds;
   private final QuotaGuard quotas;
   private final CopyRoom copyRoom;
@@ -72,12 +73,25 @@ public final class Catalog {
             means, lanes.map(lane -> lane.reporter), boards, stack.liveness(), isFenced, clock);
     this.heads =
         new HeadKeeper(
-            reporter, mirror, directory, means.addresses(), deadlines, clock, stack.metrics());
+            stack.self(),
+            reporter,
+            mirror,
+            directory,
+            means.addresses(),
+            deadlines,
+            clock,
+            stack.metrics());
     this.keepers =
         new KeeperChoice(
             means.self(), mirror, directories.forwarder(), heads, stack.liveness(), clock);
-    this.feeds =
-        new FeedRequests(mirror, resolver, this::askKeeper, boards.heap(), deadlines, clock);
+    this.reads =
+        new FeedReads(
+            resolver,
+            directories.forwarder(),
+            means.addresses(),
+            FeedMetrics.in(stack.metrics()),
+            clock);
+    this.feeds = new FeedRequests(mirror, reads, this::askKeeper, boards.heap(), deadlines, clock);
     this.quotas = new QuotaGuard(lanes.map(lane -> lane.quotas), boards, mirror, this, clock);
     new DeletedBoardKeeper(boards, mirror, directory, means.router(), ages, clock).start();
   }
@@ -133,8 +147,7 @@ public final class Catalog {
     } else if (request instanceof CatalogRequest.ToKeeper) {
       askKeeper(request, deadlineNanos, answer);
     } else if (request instanceof CatalogRequest.ToBoard direct) {
-      resolver.submit(
-          direct.board(), direct, deadlineNanos, reply -> answer.accept(reply.answer()));
+      reads.readDirectly(direct, deadlineNanos, answer);
     } else {
       answer.accept(new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a client's request"));
     }
@@ -183,10 +196,17 @@ public final class Catalog {
       reporter.gather(survey, answer::accept);
     } else if (request instanceof Request.Referral referral
         && referral.request() instanceof CatalogRequest.ToKeeper question) {
-      heads.submit(
-          question, clock.nanos() + MILLISECONDS.toNanos(referral.timeoutMillis()), answer);
+      heads.submit(question, deadlineOf(referral), answer);
+    } else if (request instanceof Request.Referral referral
+        && referral.request() instanceof CatalogRequest.ToBoard read
+        && read.onlyReads()) {
+      reads.readDirectly(read, deadlineOf(referral), answer);
     } else {
       answer.accept(new Answer.Invalid(Answer.Invalid.Reason.MALFORMED, "not a server's request"));
     }
+  }
+
+  private long deadlineOf(Request.Referral referral) {
+    return clock.nanos() + MILLISECONDS.toNanos(referral.timeoutMillis());
   }
 }

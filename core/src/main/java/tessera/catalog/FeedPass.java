@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -27,8 +28,9 @@ import tessera.api.FeedCursor.Place;
 import tessera.api.FeedCursor.Stage;
 import tessera.api.FeedEvent;
 import tessera.api.FeedEvent.State.Reason;
+import tessera.api.Report;
 import tessera.board.machine.BoardRefusals;
-import tessera.discovery.BoardResolver;
+import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
 /**
@@ -48,10 +50,23 @@ final class FeedPass {
 
   private static final int MAX_OPS_BYTES_PER_EDIT = 2 << 10;
 
-  /** The reads under way double with each round of answers, so that large ones show early. */
+  /**
+   * The reads under way grow in steps, so that large answers show early and calls share datagrams.
+   */
   private static final int FIRST_WINDOW = 8;
 
+  private static final int WINDOW_GROWTH = 8;
   private static final int MAX_WINDOW = 128;
+
+  /** A larger state is neither relayed nor given up, since it takes long to read again. */
+  private static final long SMALL_STATE_BYTES = 256 << 10;
+
+  /**
+   * A page that has events waits no longer for one read. That is less than two surveys lie apart.
+   */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final long STATE_PATIENCE_NANOS = SECONDS.toNanos(1);
 
   /** A page with events is sent after this long, even if it is not full. */
   private static final long FILL_NANOS = SECONDS.toNanos(1);
@@ -69,6 +84,11 @@ final class FeedPass {
     /** Null if the survey did not list the board, which may then have been purged. */
     final @Nullable BoardHead head;
 
+    final List<Report.Site> relay;
+
+    /** When the page stops waiting for the read that is under way. */
+    long awaitedUntilNanos;
+
     /** How many boards were first asked before this one, or -1 until it has been. */
     int rank = -1;
 
@@ -77,7 +97,8 @@ final class FeedPass {
 
     OptionalLong stateFrom = OptionalLong.empty();
 
-    Turn(String board, @Nullable BoardHead head) {
+    Turn(String board, @Nullable BoardHead head, List<Report.Site> relay) {
+      this.relay = relay;
       this.board = board;
       this.head = head;
     }
@@ -88,18 +109,20 @@ final class FeedPass {
     }
   }
 
-  private final BoardResolver resolver;
+  private final FeedReads reads;
+  private final TimeoutQueue deadlines;
   private final Clock clock;
   private final long deadlineNanos;
-  private final Consumer<CatalogAnswer.Page> done;
   private final FeedCursor cursor;
   private final boolean isFirstPage;
   private final SortedMap<String, Place> places;
   private final CatalogAnswer.Heads heads;
+  private final CatalogAnswer.FeedHeads.Routes routes;
   private final long begunNanos;
 
   private final List<Turn> turns = new ArrayList<>();
   private final ArrayDeque<Turn> queue = new ArrayDeque<>();
+  private final Set<Turn> open = new LinkedHashSet<>();
   private final List<FeedEvent> events = new ArrayList<>();
   private final Set<String> unavailable = new TreeSet<>();
 
@@ -109,42 +132,54 @@ final class FeedPass {
   private int editsPerTurn = MAX_EDITS_PER_TURN;
   private int window = FIRST_WINDOW;
   private int ranks;
-  private int open;
+  private int smallAnswers;
   private long bytes;
   private long expectedBytes;
   private boolean isAdvancing;
+  private boolean hasDoubtfulHead;
+  private TimeoutQueue.@Nullable Deadline patience;
 
-  /** The cursor's map of places becomes this object's to change. */
+  /** This is null once the page has been given. */
+  private @Nullable Consumer<CatalogAnswer.Page> done;
+
+  /** The cursor's map of places becomes this object's to change, until it gives the page. */
   FeedPass(
-      BoardResolver resolver,
-      Clock clock,
+      FeedReads reads,
+      TimeoutQueue deadlines,
       FeedCursor cursor,
       boolean isFirstPage,
-      CatalogAnswer.Heads heads,
-      long deadlineNanos,
-      Consumer<CatalogAnswer.Page> done) {
-    this.resolver = resolver;
-    this.clock = clock;
+      CatalogAnswer.FeedHeads found,
+      long deadlineNanos) {
+    this.reads = reads;
+    this.deadlines = deadlines;
+    this.clock = reads.clock();
     this.cursor = cursor;
     this.isFirstPage = isFirstPage;
     this.places = cursor.places();
-    this.heads = heads;
+    this.heads = found.heads();
+    this.routes = found.routes();
     this.deadlineNanos = deadlineNanos;
-    this.done = done;
     this.begunNanos = clock.nanos();
   }
 
+  /** Whether these heads leave no board to be asked, even if a fresh survey gives them again. */
+  boolean isSettled() {
+    return turns.isEmpty() && !hasDoubtfulHead;
+  }
+
   /** Begins with the heads, which must be those of this selection. */
-  void begin(BoardSelection selection) {
+  void begin(BoardSelection selection, Consumer<CatalogAnswer.Page> onPage) {
+    done = onPage;
     Iterator<Map.Entry<String, Place>> known = places.entrySet().iterator();
     Map.Entry<String, Place> next = known.hasNext() ? known.next() : null;
-    for (CatalogAnswer.Heads.Entry entry : heads.entries()) {
+    for (int i = 0; i < heads.entries().size(); i++) {
+      CatalogAnswer.Heads.Entry entry = heads.entries().get(i);
       while (next != null && next.getKey().compareTo(entry.board()) < 0) {
         addUnlisted(next.getKey(), selection);
         next = known.hasNext() ? known.next() : null;
       }
       boolean isKnown = next != null && next.getKey().equals(entry.board());
-      addListed(entry, isKnown ? requireNonNull(next).getValue() : null);
+      addListed(entry, isKnown ? requireNonNull(next).getValue() : null, routes.relayOf(i));
       if (isKnown) {
         next = known.hasNext() ? known.next() : null;
       }
@@ -174,19 +209,22 @@ final class FeedPass {
   /** A board that the token may no longer read keeps its place, and is not mentioned. */
   private void addUnlisted(String board, BoardSelection selection) {
     if (selection.includes(board)) {
-      turns.add(turnOf(board, null, places.get(board)));
+      turns.add(turnOf(board, null, places.get(board), List.of()));
     }
   }
 
-  private void addListed(CatalogAnswer.Heads.Entry entry, @Nullable Place place) {
+  private void addListed(
+      CatalogAnswer.Heads.Entry entry, @Nullable Place place, List<Report.Site> relay) {
     BoardHead head = entry.head();
     if (!head.isKnown()) {
       unavailable.add(entry.board());
-    } else if (place == null
-        || !place.hasBegun()
-        || showsNews(head, place)
-        || mayHideNews(head, place)) {
-      turns.add(turnOf(entry.board(), head, place));
+    } else if (place == null || !place.hasBegun() || showsNews(head, place)) {
+      turns.add(turnOf(entry.board(), head, place, relay));
+    } else if (head.trust() != BoardHead.Trust.CURRENT || head.seq() < place.seq()) {
+      hasDoubtfulHead = true;
+      if (mustAskItself(head, place)) {
+        turns.add(turnOf(entry.board(), head, place, relay));
+      }
     }
   }
 
@@ -196,17 +234,21 @@ final class FeedPass {
         || head.isDeleted() != place.isDeleted();
   }
 
-  /** An empty page promises a fresh check, so such a board is asked itself. */
-  private boolean mayHideNews(BoardHead head, Place place) {
-    return heads.isFresh() && (head.trust() != BoardHead.Trust.CURRENT || head.seq() < place.seq());
+  /**
+   * An empty page promises a fresh check. A board that has missed a survey need not wait for the
+   * next one either, unless it has been read since.
+   */
+  private boolean mustAskItself(BoardHead head, Place place) {
+    return heads.isFresh() || (!head.isOfSequencer() && head.seq() == place.seq());
   }
 
   /**
    * A board that is new to the cursor has lost edits if its first state is no longer kept. Once the
    * consumer has a cursor, "now" is the place in it, and no longer the present.
    */
-  private Turn turnOf(String board, @Nullable BoardHead head, @Nullable Place place) {
-    var turn = new Turn(board, head);
+  private Turn turnOf(
+      String board, @Nullable BoardHead head, @Nullable Place place, List<Report.Site> relay) {
+    var turn = new Turn(board, head, relay);
     if (place == null) {
       turn.needState(Reason.GONE, OptionalLong.of(0));
     } else if (!place.hasBegun()) {
@@ -227,13 +269,35 @@ final class FeedPass {
       return;
     }
     isAdvancing = true;
-    while (!queue.isEmpty() && open < window && bytes + expectedBytes < PAGE_BYTES && hasTime()) {
+    while (!queue.isEmpty()
+        && open.size() < window
+        && bytes + expectedBytes < PAGE_BYTES
+        && hasTime()) {
       ask(queue.remove());
     }
     isAdvancing = false;
-    if (open == 0) {
+    if (open.isEmpty()) {
+      finish();
+    } else if (!events.isEmpty() && patience == null) {
+      finishUnlessAwaiting();
+    }
+  }
+
+  private void finishUnlessAwaiting() {
+    long untilNanos = open.stream().mapToLong(turn -> turn.awaitedUntilNanos).max().orElseThrow();
+    if (untilNanos > clock.nanos()) {
+      // The read that is awaited longest may be answered before then.
+      long checkNanos = Math.min(untilNanos, clock.nanos() + PATIENCE_NANOS / 8);
+      patience = deadlines.at(checkNanos, this::finishUnlessAwaiting);
+    } else {
+      reads.metrics().lateReads().add(open.size());
+      open.forEach(this::passOver);
       finish();
     }
+  }
+
+  private void passOver(Turn turn) {
+    passedOver = passedOver == null || turn.rank < passedOver.rank ? turn : passedOver;
   }
 
   private boolean hasTime() {
@@ -242,24 +306,35 @@ final class FeedPass {
   }
 
   private void ask(Turn turn) {
+    boolean isFirstOfPage = ranks == 0;
     turn.rank = turn.rank < 0 ? ranks++ : turn.rank;
     CatalogRequest.ToBoard request =
         turn.stateReason != null
             ? new CatalogRequest.ReadState(turn.board, turn.stateFrom)
             : editsOf(turn);
     long expected = expectedBytesOf(request, turn.head);
-    long untilNanos = clock.nanos() + (turn.stateReason != null ? STATE_NANOS : EDITS_NANOS);
-    open++;
+    boolean isState = turn.stateReason != null;
+    boolean isLarge = isState && expected > SMALL_STATE_BYTES;
+    long untilNanos =
+        Math.min(deadlineNanos, clock.nanos() + (isState ? STATE_NANOS : EDITS_NANOS));
+    // The next page begins with a board that was late, and waits for it.
+    turn.awaitedUntilNanos =
+        isFirstOfPage || isLarge
+            ? untilNanos
+            : clock.nanos() + (isState ? STATE_PATIENCE_NANOS : PATIENCE_NANOS);
+    open.add(turn);
     expectedBytes += expected;
-    resolver.submit(
-        turn.board,
+    reads.read(
         request,
-        Math.min(deadlineNanos, untilNanos),
-        reply -> {
-          open--;
-          expectedBytes -= expected;
-          onAnswer(turn, reply.answer(), expected);
-          advance();
+        isLarge ? List.of() : turn.relay,
+        untilNanos,
+        given -> {
+          if (done != null) {
+            open.remove(turn);
+            expectedBytes -= expected;
+            onAnswer(turn, given, expected);
+            advance();
+          }
         });
   }
 
@@ -287,7 +362,7 @@ final class FeedPass {
     long bytesBefore = bytes;
     if (bytes >= PAGE_BYTES && turn.rank > 0) {
       // The first board is never passed over, or a slow one could be in every page.
-      passedOver = passedOver == null || turn.rank < passedOver.rank ? turn : passedOver;
+      passOver(turn);
     } else if (given instanceof CatalogAnswer.Run run) {
       onRun(turn, run);
     } else if (given instanceof CatalogAnswer.State state) {
@@ -302,8 +377,13 @@ final class FeedPass {
     } else {
       unavailable.add(turn.board);
     }
-    boolean isLarge = bytes - bytesBefore > 4 * expected + (16 << 10);
-    window = isLarge ? FIRST_WINDOW : Math.min(MAX_WINDOW, window + 1);
+    if (bytes - bytesBefore > 4 * expected + (16 << 10)) {
+      window = FIRST_WINDOW;
+      smallAnswers = 0;
+    } else if (++smallAnswers >= window / 2) {
+      window =
+          Math.min(WINDOW_GROWTH * window, MAX_WINDOW * Math.max(1, routes.relays().size() / 4));
+    }
   }
 
   private static boolean isGone(Answer given) {
@@ -388,6 +468,11 @@ final class FeedPass {
   }
 
   private void finish() {
+    Consumer<CatalogAnswer.Page> onPage = requireNonNull(done);
+    done = null;
+    if (patience != null) {
+      patience.cancel();
+    }
     if (events.isEmpty()) {
       queue.forEach(turn -> unavailable.add(turn.board));
     }
@@ -395,7 +480,7 @@ final class FeedPass {
     var advanced =
         new FeedCursor(
             cursor.lineage(), cursor.glob(), cursor.part(), next == null ? "" : next.board, places);
-    done.accept(new CatalogAnswer.Page(events, advanced, behind(), List.copyOf(unavailable)));
+    onPage.accept(new CatalogAnswer.Page(events, advanced, behind(), List.copyOf(unavailable)));
   }
 
   private long behind() {

@@ -2,6 +2,7 @@ package tessera.catalog;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,12 +15,16 @@ import tessera.api.Answer;
 import tessera.api.BoardHead;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer;
+import tessera.api.CatalogAnswer.FeedHeads.Routes;
 import tessera.api.CatalogRequest;
 import tessera.api.FeedCursor;
+import tessera.api.Request;
 import tessera.api.ServerHeap;
+import tessera.api.SurveyMark;
 import tessera.base.ClusterId;
+import tessera.base.Counter;
+import tessera.base.Formats;
 import tessera.directory.DirectoryMirror;
-import tessera.discovery.BoardResolver;
 import tessera.routing.RoutingRefusals;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
@@ -44,26 +49,26 @@ final class FeedRequests {
   private static final long LAST_LOOK_NANOS = MILLISECONDS.toNanos(700);
 
   private final DirectoryMirror mirror;
-  private final BoardResolver resolver;
+  private final FeedReads reads;
   private final FleetCalls keeper;
   private final TimeoutQueue deadlines;
   private final Clock clock;
   private final long maxPasses;
   private final long maxPlaces;
-  private final Map<Call, CatalogAnswer.Heads> awaitingPass = new LinkedHashMap<>();
+  private final Map<Call, CatalogAnswer.FeedHeads> awaitingPass = new LinkedHashMap<>();
   private int open;
   private int passes;
   private long places;
 
   FeedRequests(
       DirectoryMirror mirror,
-      BoardResolver resolver,
+      FeedReads reads,
       FleetCalls keeper,
       ServerHeap heap,
       TimeoutQueue deadlines,
       Clock clock) {
     this.mirror = mirror;
-    this.resolver = resolver;
+    this.reads = reads;
     this.keeper = keeper;
     this.deadlines = deadlines;
     this.clock = clock;
@@ -82,7 +87,7 @@ final class FeedRequests {
     } else if (open >= MAX_OPEN || places > maxPlaces) {
       answer.accept(RoutingRefusals.overloaded("this server has too many feeds; try another"));
     } else {
-      new Call(request, deadlineNanos, answer).look(false);
+      new Call(request, deadlineNanos, answer).look();
     }
   }
 
@@ -125,6 +130,13 @@ final class FeedRequests {
     /** The latest empty page that a fresh survey has justified. */
     private CatalogAnswer.@Nullable Page lastEmpty;
 
+    /** The last page, if it was empty and heads like its own leave no board to be asked. */
+    private CatalogAnswer.@Nullable Page settled;
+
+    private SurveyMark mark = SurveyMark.NONE;
+    private boolean hasLooked;
+    private long stageBeganNanos = clock.nanos();
+
     Call(CatalogRequest.Changes request, long deadlineNanos, Consumer<Answer> answer) {
       this.request = request;
       this.selection = request.selection();
@@ -149,25 +161,47 @@ final class FeedRequests {
     }
 
     /** A first cursor notes which boards exist already, so it needs a fresh survey. */
-    void look(boolean isFresh) {
-      var question = new CatalogRequest.ListHeads(selection, isFresh || cursor == null);
-      keeper.submit(question, deadlineNanos, this::onHeads);
+    void look() {
+      Request question =
+          mirror.directory().format() >= Formats.RELAYED_FEED
+              ? new CatalogRequest.FollowHeads(selection, cursor == null, mark, settled != null)
+              : new CatalogRequest.ListHeads(selection, hasLooked || cursor == null);
+      hasLooked = true;
+      keeper.submit(question, deadlineNanos, this::onAnswer);
     }
 
-    private void onHeads(Answer given) {
-      if (!(given instanceof CatalogAnswer.Heads heads)) {
+    private void onAnswer(Answer given) {
+      endStage(reads.metrics().headsMillis());
+      if (given instanceof CatalogAnswer.FeedHeads found) {
+        onHeads(found);
+      } else if (given instanceof CatalogAnswer.Heads heads) {
+        onHeads(new CatalogAnswer.FeedHeads(heads, Routes.DIRECT, SurveyMark.NONE, false));
+      } else {
         giveUp(given);
+      }
+    }
+
+    private void endStage(Counter millis) {
+      millis.add(NANOSECONDS.toMillis(clock.nanos()) - NANOSECONDS.toMillis(stageBeganNanos));
+      stageBeganNanos = clock.nanos();
+    }
+
+    private void onHeads(CatalogAnswer.FeedHeads found) {
+      CatalogAnswer.Heads heads = found.heads();
+      mark = found.mark();
+      if (found.isOmitted()) {
+        onPage(requireNonNull(settled), heads);
       } else if (heads.entries().size() > FeedCursor.MAX_BOARDS / 2) {
         finish(
             new Answer.Invalid(
                 Answer.Invalid.Reason.TOO_LARGE,
                 "that is too many boards for one cursor; share them with \"part\""));
       } else if (!lacksAPresent(heads)) {
-        awaitingPass.put(this, heads);
+        awaitingPass.put(this, found);
         queueTimeout = deadlines.at(deadlineNanos, this::onNoTurn);
         startPasses();
       } else if (deadlineNanos - clock.nanos() > LAST_LOOK_NANOS) {
-        deadlines.after(POLL_NANOS, () -> look(true));
+        deadlines.after(POLL_NANOS, this::look);
       } else {
         giveUp(
             RoutingRefusals.noMajority(
@@ -197,7 +231,9 @@ final class FeedRequests {
       giveUp(RoutingRefusals.overloaded("this server is reading too many feeds; try another"));
     }
 
-    void pass(CatalogAnswer.Heads heads) {
+    void pass(CatalogAnswer.FeedHeads found) {
+      CatalogAnswer.Heads heads = found.heads();
+      endStage(reads.metrics().queueMillis());
       requireNonNull(queueTimeout).cancel();
       if (cursor == null) {
         var first = new TreeMap<String, FeedCursor.Place>();
@@ -209,17 +245,19 @@ final class FeedRequests {
         cursor = cursorOf("", first);
       }
       passes++;
-      Consumer<CatalogAnswer.Page> done =
+      boolean isFirstPage = request.cursor() == null;
+      var pass = new FeedPass(reads, deadlines, cursor, isFirstPage, found, deadlineNanos);
+      pass.begin(
+          selection,
           page -> {
             passes--;
+            endStage(reads.metrics().readMillis());
+            settled = pass.isSettled() ? page : null;
             onPage(page, heads);
             if (!awaitingPass.isEmpty()) {
               deadlines.after(0, FeedRequests.this::startPasses);
             }
-          };
-      boolean isFirstPage = request.cursor() == null;
-      new FeedPass(resolver, clock, cursor, isFirstPage, heads, deadlineNanos, done)
-          .begin(selection);
+          });
     }
 
     private void onPage(CatalogAnswer.Page page, CatalogAnswer.Heads heads) {
@@ -231,9 +269,9 @@ final class FeedRequests {
       if (!page.events().isEmpty() || (isJustified && clock.nanos() >= waitEndNanos)) {
         finish(page);
       } else if (!heads.isFresh()) {
-        look(true);
+        look();
       } else if (leftNanos > LAST_LOOK_NANOS) {
-        deadlines.after(POLL_NANOS, () -> look(true));
+        deadlines.after(POLL_NANOS, this::look);
       } else {
         giveUp(HeadKeeper.namesUnknown());
       }
@@ -244,6 +282,7 @@ final class FeedRequests {
     }
 
     private void finish(Answer last) {
+      reads.metrics().requests().increment();
       open--;
       places -= weight;
       answer.accept(last);

@@ -3,8 +3,8 @@ package tessera.catalog;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,9 +19,10 @@ import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.CatalogRequest.SurveyHeads.Scan;
 import tessera.api.Report;
+import tessera.api.SurveyMark;
 import tessera.base.Counter;
+import tessera.base.Member;
 import tessera.base.Metrics;
-import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryMirror;
 import tessera.discovery.AddressDistributor;
@@ -69,12 +70,13 @@ final class HeadKeeper {
     final CatalogRequest.ToKeeper request;
     final Consumer<Answer> answer;
     final TimeoutQueue.Deadline timeout;
-    final long sinceSurvey = surveys.value();
+    final SurveyMark mark;
     int extraSurveys;
 
     Waiter(CatalogRequest.ToKeeper request, long deadlineNanos, Consumer<Answer> answer) {
       this.request = request;
       this.answer = answer;
+      this.mark = markOf(request);
       this.timeout =
           deadlines.at(
               deadlineNanos,
@@ -96,6 +98,7 @@ final class HeadKeeper {
     }
   }
 
+  private final Member self;
   private final HeadReporter reporter;
   private final DirectoryMirror mirror;
   private final DirectoryClient directory;
@@ -114,12 +117,20 @@ final class HeadKeeper {
 
   private long lastSurveyNanos;
   private boolean isSurveying;
+
+  /** With no survey before it, the table's could not tell a passing token from a failure. */
+  private boolean isDoubtful;
+
   private int searches;
 
   /** Counts the surveys that have begun. */
   private final Counter surveys;
 
+  private final Counter surveyMillis;
+  private final Counter unheardBoards;
+
   HeadKeeper(
+      Member self,
       HeadReporter reporter,
       DirectoryMirror mirror,
       DirectoryClient directory,
@@ -131,6 +142,11 @@ final class HeadKeeper {
         metrics.counter(
             "board_surveys_total",
             "Surveys of all boards that this server began for feeds, listings, searches and quotas.");
+    this.surveyMillis = metrics.counter("board_survey_millis_total", "The time that they took.");
+    this.unheardBoards =
+        metrics.counter(
+            "board_survey_unheard_total", "The boards that did not answer them in time.");
+    this.self = self;
     this.reporter = reporter;
     this.mirror = mirror;
     this.directory = directory;
@@ -184,14 +200,18 @@ final class HeadKeeper {
       return null;
     }
     long ageNanos = clock.nanos() - last.begunNanos();
-    if (request instanceof CatalogRequest.ListHeads wanted) {
-      // Surveys that follow one another leave no older table than this. A consumer that is behind
-      // would otherwise wait for a survey before each page, which can take longer than the page.
-      if (wanted.isFresh() || ageNanos > gapNanos() + 2 * lastSurveyNanos) {
-        return null;
-      }
+    // Surveys that follow one another leave no older table than this. A consumer that is behind
+    // would otherwise wait for a survey before each page, which can take longer than the page.
+    boolean isLatest = ageNanos <= gapNanos() + 2 * lastSurveyNanos;
+    if (request instanceof CatalogRequest.ListHeads wanted && isLatest && !wanted.isFresh()) {
       surveyWhenDue();
       return last.heads(wanted.selection(), false);
+    } else if (request instanceof CatalogRequest.FollowHeads wanted
+        && isLatest
+        && !isDoubtful
+        && isNewTo(wanted, markOf(wanted), last)) {
+      surveyWhenDue();
+      return last.follow(wanted, markOf(wanted));
     } else if (request instanceof CatalogRequest.SumHeads wanted) {
       return ageNanos < GAPS_PER_LISTING * gapNanos()
           ? last.sums(wanted, mirror.directory())
@@ -206,6 +226,19 @@ final class HeadKeeper {
       return last.page(wanted, labels);
     }
     return null;
+  }
+
+  private SurveyMark markOf(CatalogRequest.ToKeeper request) {
+    return request instanceof CatalogRequest.FollowHeads wanted
+            && wanted.mark().keeper() == self.incarnation()
+        ? wanted.mark()
+        : new SurveyMark(self.incarnation(), surveys.value(), 0);
+  }
+
+  /** Only a feed has use for a survey that began before its request, as a hint of news. */
+  private static boolean isNewTo(CatalogRequest.ToKeeper request, SurveyMark mark, HeadTable made) {
+    boolean takesAny = request instanceof CatalogRequest.FollowHeads wanted && !wanted.isFresh();
+    return made.number() > mark.seen() && (takesAny || made.number() > mark.since());
   }
 
   private List<Integer> unlabelledIn(HeadTable last) {
@@ -247,8 +280,8 @@ final class HeadKeeper {
             .distinct()
             .limit(maxScans())
             .toList();
-    private final @Nullable HeadTable recent =
-        table != null && begunNanos - table.begunNanos() < CARRY_OVER_NANOS ? table : null;
+    private final boolean isLastRecent =
+        table != null && begunNanos - table.begunNanos() < CARRY_OVER_NANOS;
     private @Nullable List<CatalogAnswer.Surveyed.Word> words;
     private @Nullable Boolean hasCaughtUp;
     private boolean isNextUrgent;
@@ -285,45 +318,48 @@ final class HeadKeeper {
       if (words != null && hasCaughtUp != null) {
         Directory whole = mirror.directory();
         boolean hasAllNames = hasCaughtUp && whole.whyIncomplete().isEmpty();
-        var joined = new HeadRows(whole, words, recent, labels);
-        Slices.takeSteps(joined::step, clock, () -> onRows(whole, joined.rows, hasAllNames));
+        var joined = new HeadRows(whole, words, surveys.value(), table, isLastRecent, labels);
+        Slices.takeSteps(joined::step, clock, () -> onRows(whole, joined, hasAllNames));
       }
     }
 
-    private void onRows(Directory whole, List<HeadTable.Row> rows, boolean hasAllNames) {
+    private void onRows(Directory whole, HeadRows joined, boolean hasAllNames) {
       if (!whole.isWhole() || whole.isRestoring()) {
         isSurveying = false;
         Answer refusal = whole.isWhole() ? BoardResolver.restoring() : noLongerKeeper();
         List.copyOf(waiting).forEach(waiter -> waiter.finish(refusal));
         return;
       }
-      List<BoardEntry> writtenOff = whole.writtenOffBoards();
-      if (!writtenOff.isEmpty()) {
-        writtenOff.stream().map(HeadRows::writtenOff).forEach(rows::add);
-        rows.sort(Comparator.comparing(HeadTable.Row::board));
-      }
-      var made = new HeadTable(begunNanos, rows, hasAllNames);
+      HeadTable made = joined.toTable(begunNanos, hasAllNames, relaysIn(whole));
       table = made;
       lastSurveyNanos = Math.min(clock.nanos() - begunNanos, MILLISECONDS.toNanos(SURVEY_MILLIS));
       unlabelled = null;
       forgetTimer.setAfter(FORGET_NANOS);
-      // With no survey before it, this one cannot tell a passing token from a failure.
-      boolean isDoubtful = recent == null && made.lacksHeads();
+      isDoubtful = !isLastRecent && made.lacksHeads();
+      surveyMillis.add(NANOSECONDS.toMillis(clock.nanos() - begunNanos));
+      unheardBoards.add(made.rows().stream().filter(it -> !it.head().isOfSequencer()).count());
       Iterator<Waiter> rest = List.copyOf(waiting).iterator();
       BooleanSupplier serveNext =
           () -> {
             if (rest.hasNext()) {
-              serve(rest.next(), made, isDoubtful);
+              serve(rest.next(), made);
             }
             return rest.hasNext();
           };
       Slices.takeSteps(serveNext, clock, this::end);
     }
 
-    private void serve(Waiter waiter, HeadTable made, boolean isDoubtful) {
+    private Relays relaysIn(Directory whole) {
+      String zone = mirror.zoneOf(self.server());
+      return zone != null && whole.positions().size() > mirror.keepers().size()
+          ? Relays.in(zone, whole)
+          : Relays.NONE;
+    }
+
+    private void serve(Waiter waiter, HeadTable made) {
       boolean isListing = waiter.request instanceof CatalogRequest.ListBoards;
       boolean isRecent = clock.nanos() - begunNanos < GAPS_PER_LISTING * MAX_GAP_NANOS;
-      if (waiter.sinceSurvey == surveys.value() && !(isListing && isRecent)) {
+      if (!isNewTo(waiter.request, waiter.mark, made) && !(isListing && isRecent)) {
         return; // It came after this survey had begun, which a pause may have made long ago.
       }
       Scan scan = waiter.scan();
@@ -355,6 +391,8 @@ final class HeadKeeper {
         return made.hasAllNames() ? made.page(wanted, labels) : namesUnknown();
       } else if (waiter.request instanceof CatalogRequest.SumHeads wanted) {
         return made.sums(wanted, mirror.directory());
+      } else if (waiter.request instanceof CatalogRequest.FollowHeads wanted) {
+        return made.follow(wanted, waiter.mark);
       }
       Scan scan = waiter.scan();
       return scan == null

@@ -11,9 +11,11 @@ import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BoardHead;
+import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer.Surveyed.Word;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
+import tessera.directory.FleetPosition;
 import tessera.guard.GuardedApp;
 
 /**
@@ -23,11 +25,13 @@ import tessera.guard.GuardedApp;
 final class HeadRows {
   private static final int SLICE = 256;
 
-  final List<HeadTable.Row> rows = new ArrayList<>();
+  private final List<HeadTable.Row> rows = new ArrayList<>();
 
   private final Directory directory;
   private final Iterator<Word> words;
-  private final @Nullable HeadTable recent;
+  private final long number;
+  private final @Nullable HeadTable last;
+  private final boolean isLastRecent;
   private final LabelCache labels;
   private final Map<Integer, Word> byGroup;
 
@@ -36,11 +40,27 @@ final class HeadRows {
 
   private String after = "";
 
-  /** The recent table stands in for a board that is silent once, as while its token passes. */
-  HeadRows(Directory directory, List<Word> words, @Nullable HeadTable recent, LabelCache labels) {
+  /** The first row of the last table that the join has not passed. */
+  private int lastIndex;
+
+  private int keptRows;
+
+  /**
+   * A last table that is recent stands in for a board that is silent once, as while its token
+   * passes.
+   */
+  HeadRows(
+      Directory directory,
+      List<Word> words,
+      long number,
+      @Nullable HeadTable last,
+      boolean isLastRecent,
+      LabelCache labels) {
     this.directory = directory;
     this.words = words.iterator();
-    this.recent = recent;
+    this.number = number;
+    this.last = last;
+    this.isLastRecent = isLastRecent;
     this.labels = labels;
     this.byGroup = new HashMap<>(2 * words.size());
   }
@@ -80,24 +100,58 @@ final class HeadRows {
   }
 
   private HeadTable.Row rowOf(BoardEntry board) {
-    String app = GuardedApp.withoutVersion(board.settings().app());
+    HeadTable.Row former = passTo(board.name());
     Word word = byGroup.get(board.group().number());
     if (word != null && word.rosterEra() >= board.roster().era()) {
       BoardHead head = disputed.contains(word.group()) ? word.head().unsure() : word.head();
-      return new HeadTable.Row(board.name(), app, head, word, false);
+      return rowAfter(former, board, head, word, false);
     }
-    HeadTable.Row former = recent == null ? null : recent.rowOf(board.name());
-    return former != null && former.head().isKnown() && !former.isCarriedOver()
-        ? new HeadTable.Row(board.name(), app, former.head().unsure(), former.word(), true)
-        : wordless(board, BoardHead.unknown(board.isNotedDeleted()));
+    return isLastRecent && former != null && former.head().isKnown() && !former.isCarriedOver()
+        ? rowAfter(former, board, former.head().unsure(), former.word(), true)
+        : rowAfter(former, board, BoardHead.unknown(board.isNotedDeleted()), null, false);
   }
 
-  static HeadTable.Row writtenOff(BoardEntry board) {
-    return wordless(board, BoardHead.writtenOff(board.isNotedDeleted()));
+  /** Returns the board's row in the last table. The names must be given in their order. */
+  private HeadTable.@Nullable Row passTo(String board) {
+    for (; last != null && lastIndex < last.rows().size(); lastIndex++) {
+      int order = last.rows().get(lastIndex).board().compareTo(board);
+      if (order >= 0) {
+        return order == 0 ? last.rows().get(lastIndex++) : null;
+      }
+    }
+    return null;
   }
 
-  private static HeadTable.Row wordless(BoardEntry board, BoardHead head) {
-    String app = GuardedApp.withoutVersion(board.settings().app());
-    return new HeadTable.Row(board.name(), app, head, null, false);
+  private HeadTable.Row rowAfter(
+      HeadTable.@Nullable Row former,
+      BoardEntry board,
+      BoardHead head,
+      @Nullable Word word,
+      boolean isCarriedOver) {
+    keptRows += former == null ? 0 : 1;
+    FleetPosition first = directory.position(board.roster().server(0));
+    return new HeadTable.Row(
+        board.name(),
+        former == null ? BoardSelection.Part.hashOf(board.name()) : former.hash(),
+        GuardedApp.withoutVersion(board.settings().app()),
+        first == null ? FleetPosition.NONE : first.cell(),
+        head,
+        word,
+        isCarriedOver,
+        former != null && former.head().standsAs(head) ? former.changedIn() : number);
+  }
+
+  /** Ends the join. */
+  HeadTable toTable(long begunNanos, boolean hasAllNames, Relays relays) {
+    List<BoardEntry> writtenOff = directory.writtenOffBoards();
+    for (BoardEntry board : writtenOff) {
+      HeadTable.Row former = last == null ? null : last.rowOf(board.name());
+      rows.add(rowAfter(former, board, BoardHead.writtenOff(board.isNotedDeleted()), null, false));
+    }
+    if (!writtenOff.isEmpty()) {
+      rows.sort(Comparator.comparing(HeadTable.Row::board));
+    }
+    long shrunkIn = last != null && keptRows == last.rows().size() ? last.shrunkIn() : number;
+    return new HeadTable(number, begunNanos, rows, hasAllNames, shrunkIn, relays);
   }
 }

@@ -12,6 +12,7 @@ import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.Globs;
+import tessera.api.SurveyMark;
 import tessera.directory.BoardEntry;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
@@ -19,9 +20,17 @@ import tessera.directory.DirectoryApp;
 /**
  * The outcome of one survey: a row for each board, in the order of their names.
  *
+ * @param number the survey's, on this keeper
  * @param hasAllNames whether the mirror had caught up with the directory since the survey began
+ * @param shrunkIn the last survey that lacked a board of the table before it, or that had none
  */
-record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames) {
+record HeadTable(
+    long number,
+    long begunNanos,
+    List<HeadTable.Row> rows,
+    boolean hasAllNames,
+    long shrunkIn,
+    Relays relays) {
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
   /**
@@ -33,25 +42,20 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
    * One board.
    *
    * @param hash that of the name, by which a part selects it
+   * @param cell that of its first member
    * @param word what a replica has said, unless the head is unknown
    * @param isCarriedOver whether that was in the survey before
+   * @param changedIn the survey since which the head has told a feed the same
    */
   record Row(
       String board,
       int hash,
       String app,
+      int cell,
       BoardHead head,
       CatalogAnswer.Surveyed.@Nullable Word word,
-      boolean isCarriedOver) {
-    Row(
-        String board,
-        String app,
-        BoardHead head,
-        CatalogAnswer.Surveyed.@Nullable Word word,
-        boolean isCarriedOver) {
-      this(board, BoardSelection.Part.hashOf(board), app, head, word, isCarriedOver);
-    }
-
+      boolean isCarriedOver,
+      long changedIn) {
     private CatalogAnswer.Heads.Entry toEntry(Map<String, String> labels) {
       return new CatalogAnswer.Heads.Entry(board, app, head, labels);
     }
@@ -75,7 +79,7 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
   }
 
   private int indexFrom(String name) {
-    var key = new Row(name, "", BoardHead.unknown(false), null, false);
+    var key = new Row(name, 0, "", 0, BoardHead.unknown(false), null, false, 0);
     int index = Collections.binarySearch(rows, key, Comparator.comparing(Row::board));
     return index >= 0 ? index : -index - 1;
   }
@@ -96,10 +100,37 @@ record HeadTable(long begunNanos, List<HeadTable.Row> rows, boolean hasAllNames)
   }
 
   CatalogAnswer.Heads heads(BoardSelection selection, boolean isFresh) {
-    var entries = new ArrayList<CatalogAnswer.Heads.Entry>();
-    select(selection, "", row -> selection.part().includes(row.hash))
-        .forEach(row -> entries.add(row.toEntry(Map.of())));
+    return headsOf(partOf(selection), isFresh);
+  }
+
+  private List<Row> partOf(BoardSelection selection) {
+    var part = new ArrayList<Row>();
+    select(selection, "", row -> selection.part().includes(row.hash)).forEach(part::add);
+    return part;
+  }
+
+  /** A feed learns the app from the board. */
+  private CatalogAnswer.Heads headsOf(List<Row> part, boolean isFresh) {
+    List<CatalogAnswer.Heads.Entry> entries =
+        part.stream()
+            .map(row -> new CatalogAnswer.Heads.Entry(row.board, "", row.head, Map.of()))
+            .toList();
     return new CatalogAnswer.Heads(entries, "", isFresh, hasAllNames);
+  }
+
+  /** The mark must be this keeper's. */
+  CatalogAnswer.FeedHeads follow(CatalogRequest.FollowHeads request, SurveyMark mark) {
+    BoardSelection selection = request.selection();
+    boolean isOmitted =
+        request.mayOmit()
+            && shrunkIn <= mark.seen()
+            && !select(selection, "", row -> row.changedIn > mark.seen()).iterator().hasNext();
+    List<Row> part = isOmitted ? List.of() : partOf(selection);
+    return new CatalogAnswer.FeedHeads(
+        headsOf(part, number > mark.since()),
+        relays.routesOf(part, selection),
+        new SurveyMark(mark.keeper(), mark.since(), number),
+        isOmitted);
   }
 
   /** Boards are counted in the directory, which knows of those made since the survey. */

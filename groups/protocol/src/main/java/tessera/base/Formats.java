@@ -172,6 +172,9 @@ public final class Formats {
   /** A change of a board's settings, or an operator's order, names the revision at its sending. */
   public static final int REVISIONS = 14;
 
+  /** The feed reads boards through relays, and a keeper tells it only of surveys that are new. */
+  public static final int RELAYED_FEED = 14;
+
   /** A board orders and remembers an empty revert, and the rejection of another era's version. */
   public static final int ORDERED_OUTCOMES = 14;
 

@@ -34,8 +34,7 @@ final class FeedConsumers {
   private static final long NANOS_PER_EVENT = 10_000;
 
   /** What all consumers got in one interval. The times are in ascending order. */
-  record Reading(
-      long[] lagNanos, long[] pageNanos, long states, long unavailable, long refusals) {
+  record Reading(long[] lagNanos, long[] pageNanos, long states, long unavailable, long refusals) {
     long lagMillis(int percent) {
       return Sample.percentileMillis(lagNanos, percent);
     }

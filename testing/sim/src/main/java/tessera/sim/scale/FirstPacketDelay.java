@@ -30,7 +30,11 @@ final class FirstPacketDelay {
         from.equals(to)
             ? 0
             : openNanos.computeIfAbsent(
-                Set.of(from, to), unused -> timeline.nanos() < fromNanos ? 0 : timeline.nanos() + random.nextLong(maxNanos));
+                Set.of(from, to),
+                unused ->
+                    timeline.nanos() < fromNanos
+                        ? 0
+                        : timeline.nanos() + random.nextLong(maxNanos));
     if (dueNanos <= timeline.nanos()) {
       arrival.run();
     } else {

@@ -1,0 +1,60 @@
+package tessera.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.Answer;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
+import tessera.api.Report;
+import tessera.discovery.AddressDistributor;
+import tessera.discovery.BoardResolver;
+import tessera.discovery.DirectoryForwarder;
+import tessera.runtime.Clock;
+
+/** Takes the feed's reads to their boards, directly or through {@link Relays}. */
+record FeedReads(
+    BoardResolver resolver,
+    DirectoryForwarder forwarder,
+    AddressDistributor addresses,
+    FeedMetrics metrics,
+    Clock clock) {
+  private static final long LAST_CALL_NANOS = MILLISECONDS.toNanos(50);
+
+  /**
+   * Answers exactly once, by the deadline. Only what the board itself has given is taken from a
+   * relay, so this server alone concludes that a board is purged or that its history is gone.
+   */
+  void read(
+      CatalogRequest.ToBoard request,
+      List<Report.Site> relay,
+      long deadlineNanos,
+      Consumer<Answer> answer) {
+    metrics.reads().increment();
+    if (relay.isEmpty()) {
+      readDirectly(request, deadlineNanos, answer);
+      return;
+    }
+    relay.forEach(addresses::learn);
+    forwarder.ask(
+        relay.stream().map(Report.Site::server).toList(),
+        request,
+        deadlineNanos,
+        given -> {
+          if (given instanceof CatalogAnswer) {
+            answer.accept(given);
+          } else if (deadlineNanos - clock.nanos() < LAST_CALL_NANOS) {
+            answer.accept(new Answer.Unknown("the relay has not read it in time"));
+          } else {
+            metrics.unrelayedReads().increment();
+            readDirectly(request, deadlineNanos, answer);
+          }
+        });
+  }
+
+  void readDirectly(CatalogRequest.ToBoard request, long deadlineNanos, Consumer<Answer> answer) {
+    resolver.submit(
+        request.board(), request, deadlineNanos, reply -> answer.accept(reply.answer()));
+  }
+}
