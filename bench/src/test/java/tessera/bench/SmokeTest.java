@@ -97,7 +97,8 @@ final class SmokeTest {
     assertThat(exit).isIn(0, Bench.MISSED);
     assertThat(dir.resolve("readers.txt"))
         .content()
-        .hasLineCount(6)
+        .hasLineCount(8)
+        .containsPattern("follow:\\S+  a page waited [0-9]+ ms for news")
         .containsPattern("search-all:\\S+ n [1-9]")
         .doesNotContain("WRONG", "failed");
   }

@@ -148,6 +148,7 @@ class CodecsTest {
             new CatalogRequest.ListBoards(SELECTION, List.of("port:rtm"), true, "a", 10),
             new Request.Referral(new CatalogRequest.ListHeads(SELECTION, true), 9),
             new CatalogRequest.ListHeads(SELECTION, true),
+            new CatalogRequest.FollowHeads(SELECTION, false, new SurveyMark(-7, 3, 4), true),
             new CatalogRequest.SumHeads(List.of("trial-*"), "trial-1"),
             new CatalogRequest.ListCandidates(SELECTION, SEARCH),
             new CatalogRequest.Changes(SELECTION, CURSOR, true, 30),
@@ -310,6 +311,18 @@ class CodecsTest {
                 List.of(new CatalogAnswer.Heads.Entry("north", "json", HEAD, MARKS.labels())),
                 "north",
                 true,
+                false),
+            new CatalogAnswer.FeedHeads(
+                new CatalogAnswer.Heads(
+                    List.of(new CatalogAnswer.Heads.Entry("north", "", HEAD, MARKS.labels())),
+                    "",
+                    true,
+                    true),
+                new CatalogAnswer.FeedHeads.Routes(
+                    List.of(
+                        List.of(new Report.Site(new ServerId("s1"), new Address("h", 7400), "a"))),
+                    List.of(1)),
+                new SurveyMark(-7, 3, 4),
                 false),
             new CatalogAnswer.Page(
                 List.of(

@@ -3,10 +3,13 @@ package tessera.bench.readers;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tessera.bench.report.LatencyHistogram;
 import tessera.bench.workload.Step;
 import tessera.client.Changes;
 import tessera.client.Event;
@@ -24,7 +27,7 @@ final class FeedConsumer {
   private final Feed feed;
   private final Map<String, Long> seqs = new HashMap<>();
   private @Nullable String cursor;
-  private long pages;
+  private final List<Long> pageNanos = new ArrayList<>();
   private long edits;
   private long states;
   private long unavailable;
@@ -38,8 +41,14 @@ final class FeedConsumer {
     this.feed = feed;
   }
 
-  void readPage(Finding finding) {
+  /** The page counts for the step in which it arrives. */
+  void readPage(Supplier<Finding> present) {
+    long askedNanos = System.nanoTime();
     Changes page = session.changes(feed, cursor, WAIT).join();
+    take(page, System.nanoTime() - askedNanos, present.get());
+  }
+
+  private synchronized void take(Changes page, long waitedNanos, Finding finding) {
     long nowMillis = System.currentTimeMillis();
     for (Changes.Change change : page.events()) {
       if (change instanceof Changes.Edited edited) {
@@ -60,23 +69,46 @@ final class FeedConsumer {
       }
     }
     cursor = page.cursor();
-    pages++;
+    pageNanos.add(waitedNanos);
     unavailable += page.unavailable().size();
     behind = page.behind();
   }
 
+  /** What one consumer has got in a step. */
+  private record Counts(
+      List<Long> pageNanos,
+      long edits,
+      long states,
+      long unavailable,
+      long behind,
+      long lateMillis) {}
+
+  private synchronized Counts takeCounts() {
+    var counts =
+        new Counts(List.copyOf(pageNanos), edits, states, unavailable, behind, lastLateMillis);
+    pageNanos.clear();
+    edits = states = unavailable = 0;
+    return counts;
+  }
+
   /** Reports on the step that began then, and begins the counts afresh. */
-  static void sumUp(List<FeedConsumer> all, long beganMillis, Finding finding) {
+  static void sumUp(List<FeedConsumer> consumers, long beganMillis, Finding finding) {
     double seconds = (System.currentTimeMillis() - beganMillis) / 1e3;
-    long lateMillis = all.stream().mapToLong(it -> it.lastLateMillis).max().orElse(0);
+    List<Counts> all = consumers.stream().map(FeedConsumer::takeCounts).toList();
+    long lateMillis = all.stream().mapToLong(Counts::lateMillis).max().orElse(0);
+    var pages = new LatencyHistogram();
+    all.forEach(it -> it.pageNanos().forEach(pages::add));
     finding.remark(
-        "%.0f edits/s, %.1f pages/s, %d states, %d unavailable, late for %.1f s, ends %d behind",
-        all.stream().mapToLong(it -> it.edits).sum() / seconds,
-        all.stream().mapToLong(it -> it.pages).sum() / seconds,
-        all.stream().mapToLong(it -> it.states).sum(),
-        all.stream().mapToLong(it -> it.unavailable).sum(),
+        "%.0f edits/s, %.1f pages/s of %.0f/%.0f ms, %d states, %d unavailable, late for %.1f s,"
+            + " ends %d behind, of which %d at one consumer",
+        all.stream().mapToLong(Counts::edits).sum() / seconds,
+        pages.count() / seconds,
+        pages.millisAt(50),
+        pages.millisAt(99),
+        all.stream().mapToLong(Counts::states).sum(),
+        all.stream().mapToLong(Counts::unavailable).sum(),
         Math.max(0, lateMillis - beganMillis) / 1e3,
-        all.stream().mapToLong(it -> it.behind).sum());
-    all.forEach(it -> it.pages = it.edits = it.states = it.unavailable = 0);
+        all.stream().mapToLong(Counts::behind).sum(),
+        all.stream().mapToLong(Counts::behind).max().orElse(0));
   }
 }

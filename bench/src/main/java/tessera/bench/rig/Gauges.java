@@ -124,7 +124,7 @@ public final class Gauges {
   }
 
   /** Leaves out the buckets of histograms, which would crowd the recorded series. */
-  static Map<String, Double> parse(String page) {
+  public static Map<String, Double> parse(String page) {
     var values = new HashMap<String, Double>();
     page.lines()
         .filter(line -> !line.isBlank() && !line.startsWith("#"))

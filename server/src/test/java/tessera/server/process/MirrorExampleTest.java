@@ -102,6 +102,8 @@ class MirrorExampleTest {
                   .equals(List.of("north jump", "south jump")));
       assertThat(rows("select board from boards order by 1"))
           .containsExactly("late", "north", "south");
+      assertThat(rows("select seq from boards where board = 'late'"))
+          .containsExactly(http.insist("GET", "/v1/boards/late", "").json().path("seq").asString());
       assertThat(rows("select board, seq from edits"))
           .containsExactlyInAnyOrderElementsOf(confirmed);
     }
