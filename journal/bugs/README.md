@@ -105,6 +105,7 @@
 - [After slow syncs the log outgrew four times its boards](checkpoint-falls-behind-its-pace.md)
 - [A crash on full disks lost the newest history](checkpoint-passes-unwritten-history.md)
 - [Checkpoints under way held copies of their states without limit](checkpoints-outside-the-budget.md)
+- [Clients left servers that were only busy, and spread one board's surge over the fleet](clients-leave-busy-servers.md)
 - [Searches, and watches of a deleted board, stayed on the minority's side](clients-stayed-on-the-minority-side.md)
 - [Clients took the descriptors that the log needed](clients-take-the-descriptors.md)
 - [Both clients went back in time after an undeletion, and Java after a label](clients-went-back-after-changes-without-a-seq.md)

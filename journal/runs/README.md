@@ -38,6 +38,7 @@
 - [A leftover restart revived a server that had to stay dead](leftover-restart.md)
 - [Accepted losses on real servers](losses-on-real-servers.md)
 - [Five bugs in multi-board edits that a code review found](multi-board-review.md)
+- [Nine servers on separate machines](nine-separate-servers.md)
 - [Nine servers, before and after one sync, lanes and the archive](nine-servers-measured-again.md)
 - [99 servers of one core, through every fault](ninety-nine-servers.md)
 - [Recovering on one core: a zone that returns, and a loss of power](one-core-recovery.md)

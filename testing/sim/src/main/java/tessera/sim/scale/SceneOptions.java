@@ -131,7 +131,8 @@ final class SceneOptions {
   // journal/decisions/cold-start.md.
   @Option(
       names = "--first-packet-millis",
-      description = "In join and feed, the longest delay of the first datagrams between two machines.")
+      description =
+          "In join and feed, the longest delay of the first datagrams between two machines.")
   int firstPacketMillis;
 
   @Option(names = "--seconds", description = "How long to run after the scene's last event.")
