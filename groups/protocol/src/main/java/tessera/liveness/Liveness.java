@@ -79,11 +79,6 @@ public interface Liveness {
    */
   boolean isSwamped();
 
-  /** Returns whether this server is saturated, or a neighbour finds it slow to take its data. */
-  default boolean isBehind() {
-    return isSwamped();
-  }
-
   /**
    * Returns whether a heartbeat from the server is missing. That is too little evidence for a
    * verdict, and listeners are not told.

@@ -52,6 +52,7 @@ final class ManyIdleBoardsTest extends GroupScenario {
 
   @Test
   void idleBoardsThatQueueForAFailoverAreNotCalledStalled() {
+    fleet.server(E).setDeliveryNanos(ofMillis(2).toNanos()); // Two steps fill a turn's slice.
     fleet.crash(D);
 
     int rounds = 0;

@@ -20,7 +20,7 @@ import tessera.runtime.Clock;
  */
 public final class BurstLimiter {
   private static final int VIEWS_PER_BURST = 128;
-  private static final int EVICTIONS_PER_BURST = VIEWS_PER_BURST / 4;
+  private static final int EVICTIONS_PER_BURST = 8;
   private static final int TOKENS_PER_BURST = 16;
 
   /** A saturated server is in more of a hurry to give tokens back. */
@@ -83,11 +83,12 @@ public final class BurstLimiter {
 
   /**
    * Returns a limiter for view changes that evict a silent member. They bring no immediate benefit,
-   * and the member may only be restarting.
+   * and the member may only be restarting, which takes longer the more groups it has. So they
+   * trickle, while the other servers have its clients' work to do.
    */
   public static BurstLimiter ofEvictions(Clock clock) {
     return new BurstLimiter(
-        unused -> EVICTIONS_PER_BURST, MILLISECONDS.toNanos(200), REST_FACTOR, clock);
+        unused -> EVICTIONS_PER_BURST, MILLISECONDS.toNanos(400), REST_FACTOR, clock);
   }
 
   /**

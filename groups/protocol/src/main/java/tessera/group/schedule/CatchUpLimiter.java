@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import tessera.runtime.Clock;
 
 /**
@@ -17,7 +16,8 @@ import tessera.runtime.Clock;
  *
  * <p>A small transfer lasts one round trip, which takes hundreds of milliseconds if the donor is
  * saturated. With a fixed limit, a server would then return slowest when it is needed most. So the
- * limit grows while transfers are small and this server keeps up with them.
+ * limit grows until the transfers that are under way fill a window of bytes. A server that has no
+ * time for the answers starts fewer anyway, since each start is a low-priority step.
  */
 public final class CatchUpLimiter {
   private static final long BYTES_PER_SECOND = 32 << 20;
@@ -36,11 +36,9 @@ public final class CatchUpLimiter {
 
   private static final int MAX_PERMITS = 64;
 
-  /** A transfer of this size needs little memory, and little of its donor's time. */
-  private static final long SMALL_BYTES = 32 << 10;
+  private static final long WINDOW_BYTES = 1 << 20;
 
   private final int count;
-  private final BooleanSupplier isBehind;
   private final Clock clock;
   private final Clock.Timer timer;
   private final Set<StepTrigger> waiting = new LinkedHashSet<>();
@@ -50,14 +48,9 @@ public final class CatchUpLimiter {
   private long nextNanos;
   private long gatheredNanos;
 
+  /** The limit never falls below {@code count}. */
   public CatchUpLimiter(int count, Clock clock) {
-    this(count, () -> true, clock);
-  }
-
-  /** The limit grows beyond {@code count} only while this server is not itself behind. */
-  public CatchUpLimiter(int count, BooleanSupplier isBehind, Clock clock) {
     this.count = count;
-    this.isBehind = isBehind;
     this.permits = count;
     this.clock = clock;
     this.timer = clock.timer(this::wakeNext);
@@ -69,7 +62,7 @@ public final class CatchUpLimiter {
       waiting.add(replica);
       return false;
     }
-    if (++taken == count) {
+    if (++taken == permits) {
       gatheredNanos = clock.nanos() + GATHER_NANOS;
     }
     nextNanos =
@@ -80,8 +73,9 @@ public final class CatchUpLimiter {
 
   public void release(long fetchedBytes) {
     averageBytes += (fetchedBytes - averageBytes) / AVERAGED;
-    boolean mayGrow = !waiting.isEmpty() && averageBytes <= SMALL_BYTES && !isBehind.getAsBoolean();
-    permits = Math.max(count, mayGrow ? Math.min(permits + 1, MAX_PERMITS) : permits / 2);
+    long fitting = Math.min(MAX_PERMITS, WINDOW_BYTES / Math.max(1, averageBytes));
+    permits =
+        (int) Math.max(count, waiting.isEmpty() ? permits / 2 : Math.min(permits + 1, fitting));
     if (--taken == 0) {
       gatheredNanos = 0;
     }

@@ -12,22 +12,15 @@ import tessera.runtime.Clock;
  * replicas, but requests are waiting for only a few of them. Those run first, and the others get a
  * small share of each turn, so that a failover delays neither edits nor heartbeats.
  *
- * <p>That share is the time that is left over: it shrinks while turns are long, whether because the
- * server is busy or because its code is not compiled yet. Every member takes each step of an idle
- * group's view change through this queue, and a catch-up starts only when the queue is empty, so a
- * returning server rejoins its groups as fast as the slowest participant can afford.
+ * <p>That share is a fixed slice of time. A busy server's turns are long, so the slice is a small
+ * part of them, but never so small that the work outlasts the failure. A catch-up starts only when
+ * the queue is empty, so a returning server finishes what it has begun before it asks for more.
  */
 public final class StepScheduler {
   // The cost of a step that reviews membership, measured in ordinary steps.
   private static final int FULL_STEP_WORK = 4;
 
-  /** Low-priority work gets at most a turn's budget divided by this. */
-  private static final int LOW_PRIORITY_DIVISOR = 8;
-
-  /** A turn that takes longer than this halves the next turn's low-priority steps. */
-  private static final long TARGET_TURN_NANOS = MILLISECONDS.toNanos(10);
-
-  private static final int MIN_LOW_PRIORITY_STEPS = 2;
+  private static final long LOW_PRIORITY_NANOS = MILLISECONDS.toNanos(4);
 
   /**
    * This many queued replicas indicate an event that affects a whole server, so more will follow
@@ -49,10 +42,6 @@ public final class StepScheduler {
   private final Clock clock;
   private long floodUntilNanos;
   private long floodAdvancedNanos = -TRICKLE_NANOS;
-  private int lowPrioritySteps = MIN_LOW_PRIORITY_STEPS;
-
-  /** When the last run began, if it left low-priority work for the next turn. */
-  private long unfinishedNanos = Clock.NEVER;
 
   public StepScheduler(
       CatchUpLimiter catchUps,
@@ -102,32 +91,28 @@ public final class StepScheduler {
 
   /** Runs as many steps as the budget of one turn allows. */
   public void run() {
-    if (unfinishedNanos != Clock.NEVER) {
-      // The event loop does not sleep while work is queued, so this is the length of that turn.
-      adaptTo(clock.nanos() - unfinishedNanos);
-    }
     pacer.beginTurn();
     runHighPriority();
     runLowPriority();
-    unfinishedNanos = lowPriority.isEmpty() ? Clock.NEVER : clock.nanos();
-  }
-
-  private void adaptTo(long turnNanos) {
-    int wanted = turnNanos > TARGET_TURN_NANOS ? lowPrioritySteps / 2 : lowPrioritySteps + 1;
-    int most = workPerTurn / LOW_PRIORITY_DIVISOR / FULL_STEP_WORK + 1;
-    lowPrioritySteps = Math.min(Math.max(wanted, MIN_LOW_PRIORITY_STEPS), most);
   }
 
   private void runLowPriority() {
-    for (int step = 0; step < lowPrioritySteps; step++) {
-      if (lowPriority.isEmpty()) {
-        catchUps.wakeNext();
-      }
-      if (lowPriority.isEmpty()) {
-        return;
-      }
-      lowPriority.remove().stepAtLowPriority();
+    if (!hasLowPriorityStep()) {
+      return;
     }
+    long endNanos = clock.stopwatchNanos() + LOW_PRIORITY_NANOS;
+    int work = 0;
+    do {
+      lowPriority.remove().stepAtLowPriority();
+      work += FULL_STEP_WORK;
+    } while (work < workPerTurn && clock.stopwatchNanos() < endNanos && hasLowPriorityStep());
+  }
+
+  private boolean hasLowPriorityStep() {
+    if (lowPriority.isEmpty()) {
+      catchUps.wakeNext();
+    }
+    return !lowPriority.isEmpty();
   }
 
   private void runHighPriority() {

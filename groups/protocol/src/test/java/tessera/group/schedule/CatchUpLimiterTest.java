@@ -37,15 +37,20 @@ final class CatchUpLimiterTest {
   }
 
   @Test
-  void lateAnswersDoNotSlowSmallCatchUpsUnlessThisServerIsBehind() {
-    assertThat(catchUpsInTenSeconds(1_000, false)).isBetween(1_700, 64 * 34);
-    assertThat(catchUpsInTenSeconds(1_000, true)).isBetween(60, 70);
-    assertThat(catchUpsInTenSeconds(1 << 20, false)).isBetween(60, 70);
+  void lateAnswersDoNotSlowSmallCatchUps() {
+    assertThat(catchUpsInTenSeconds(1_000, 300)).isBetween(1_700, 64 * 34);
+    assertThat(catchUpsInTenSeconds(64 << 10, 300)).isBetween(450, 18 * 34);
+    assertThat(catchUpsInTenSeconds(1 << 20, 300)).isBetween(60, 75);
   }
 
-  /** Two permits are usual, and each catch-up takes 300 ms. */
-  private int catchUpsInTenSeconds(long bytes, boolean isBehind) {
-    var small = new CatchUpLimiter(2, () -> isBehind, clock);
+  @Test
+  void promptAnswersDoNotHoldCatchUpsToTheLeastLimit() {
+    assertThat(catchUpsInTenSeconds(1_000, 10)).isGreaterThan(50_000);
+  }
+
+  /** Two permits are the least. */
+  private int catchUpsInTenSeconds(long bytes, int eachMillis) {
+    var small = new CatchUpLimiter(2, clock);
     var replica = new CatchUp(bytes);
     var endNanos = new ArrayDeque<Long>();
     int begun = 0;
@@ -55,7 +60,7 @@ final class CatchUpLimiterTest {
         small.release(bytes);
       }
       for (; small.tryAcquire(replica); begun++) {
-        endNanos.add(clock.nanos() + MILLISECONDS.toNanos(300));
+        endNanos.add(clock.nanos() + MILLISECONDS.toNanos(eachMillis));
       }
     }
     return begun;

@@ -16,27 +16,33 @@ final class StepSchedulerTest {
   private final DeliveryPacer pacer = new DeliveryPacer(clock);
   private final StepScheduler scheduler =
       new StepScheduler(new CatchUpLimiter(1, clock), pacer, 1024, clock, (steps, from, to) -> 0);
+  private final AtomicLong stopwatch = new AtomicLong();
   private int steps;
+  private long stepNanos;
+
+  StepSchedulerTest() {
+    clock.setStopwatch(stopwatch::get);
+  }
 
   @Test
   void expensiveLowPriorityStepsKeepTurnsShort() {
-    assertThat(stepsPerTurn(0, MILLISECONDS.toNanos(2))).allMatch(count -> count <= 6);
+    assertThat(stepsPerTurn(0, MILLISECONDS.toNanos(2))).containsOnly(2);
+    assertThat(stepsPerTurn(0, MILLISECONDS.toNanos(50))).containsOnly(1);
   }
 
   @Test
-  void cheapLowPriorityStepsSoonGetTheirFullShare() {
-    assertThat(stepsPerTurn(0, MICROSECONDS.toNanos(50))).contains(33).hasSizeLessThan(50);
+  void lowPriorityStepsGetTheirSliceHoweverLongTheTurnsAre() {
+    assertThat(stepsPerTurn(0, MICROSECONDS.toNanos(40))).containsOnly(100);
+    assertThat(stepsPerTurn(MILLISECONDS.toNanos(50), MICROSECONDS.toNanos(40))).containsOnly(100);
   }
 
   @Test
-  void aServerWithNoTimeLeftOverStillMakesProgress() {
-    assertThat(stepsPerTurn(MILLISECONDS.toNanos(50), 0)).containsOnly(2);
+  void aTurnEndsEvenIfItsStepsTakeNoTime() {
+    assertThat(stepsPerTurn(0, 0)).containsExactly(256, 256, 256, 232);
   }
 
   @Test
   void deliveriesThatEachStayWithinTheirSliceDoNotAddUpToALongTurn() {
-    var stopwatch = new AtomicLong();
-    clock.setStopwatch(stopwatch::get);
     for (int i = 0; i < 100; i++) {
       new IdleReplica() {
         @Override
@@ -56,6 +62,7 @@ final class StepSchedulerTest {
   }
 
   private List<Integer> stepsPerTurn(long otherWorkNanos, long stepNanos) {
+    this.stepNanos = stepNanos;
     for (int i = 0; i < 1_000; i++) {
       new IdleReplica().wake();
     }
@@ -77,6 +84,7 @@ final class StepSchedulerTest {
     @Override
     public void step() {
       steps++;
+      stopwatch.addAndGet(stepNanos);
     }
 
     @Override

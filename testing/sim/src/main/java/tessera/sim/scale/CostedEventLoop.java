@@ -63,9 +63,11 @@ final class CostedEventLoop {
     }
 
     long owedNanos() {
-      long before = paid;
+      return (value.getAsLong() - paid) * priceNanos;
+    }
+
+    void pay() {
       paid = value.getAsLong();
-      return (paid - before) * priceNanos;
     }
   }
 
@@ -111,6 +113,16 @@ final class CostedEventLoop {
             new Meter(node, "sessions_total", costs.session()),
             new Meter(node, "views_proposed_total", costs.view()),
             new Meter(node, "views_installed_total", costs.view()));
+    node.stack().clock().setStopwatch(this::spentInTurnNanos);
+  }
+
+  /** Returns what the counted work of the present turn has cost so far. */
+  private long spentInTurnNanos() {
+    long nanos = 0;
+    for (Meter meter : meters) {
+      nanos += meter.owedNanos();
+    }
+    return inJvm(nanos);
   }
 
   boolean isBusy() {
@@ -284,6 +296,7 @@ final class CostedEventLoop {
     machine.endTurn();
     for (Meter meter : meters) {
       spentNanos += inJvm(meter.owedNanos());
+      meter.pay();
     }
     core.protocol.add(
         spentNanos,
