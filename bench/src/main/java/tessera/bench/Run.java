@@ -301,8 +301,8 @@ final class Run {
       Load load, List<Fault> faults, Surge surge, Instant started, CounterLog log)
       throws IOException, InterruptedException {
     int warmup = workload.count("warmup");
-    if (cluster != null && warmup <= SETTLING_SECONDS) {
-      cluster.pinGeneratorThreads(Load.THREAD_NAME);
+    if (warmup <= SETTLING_SECONDS) {
+      pinGenerator();
     }
     var series = new Series();
     long lateNanos =
@@ -312,8 +312,8 @@ final class Run {
     load.start(zeroNanos - SECONDS.toNanos(warmup));
     CompletableFuture<@Nullable Aftermath> harm = inflict(faults, load, series, zeroNanos);
     for (int second = 1 - warmup; second <= 0; second++) {
-      if (cluster != null && second == -SETTLING_SECONDS) {
-        cluster.pinGeneratorThreads(Load.THREAD_NAME);
+      if (second == -SETTLING_SECONDS) {
+        pinGenerator();
       }
       awaitSecond(zeroNanos, second, "warm-up", load, log);
       surge.onSecond(load.progress().applied());
@@ -353,6 +353,16 @@ final class Run {
             + ".jfr");
     load.stop();
     return measurement.observed(faults, load.progress().sawWrongAnswer() ? null : harm.join());
+  }
+
+  /**
+   * Pinning may leave the collector a single core. That is enough for lean planners, but with the
+   * Java client's garbage and a backlog it falls behind, and then stops every thread for seconds.
+   */
+  private void pinGenerator() throws IOException, InterruptedException {
+    if (cluster != null && !needsLibrary() && workload.number("leanPercent") > 0) {
+      cluster.pinGeneratorThreads(Load.THREAD_NAME);
+    }
   }
 
   private static void awaitSecond(

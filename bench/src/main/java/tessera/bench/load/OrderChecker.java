@@ -1,7 +1,8 @@
 package tessera.bench.load;
 
-import io.netty.util.collection.LongObjectHashMap;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,10 @@ final class OrderChecker {
   private final String board;
   private final Listener judge;
   private final BitSet confirmedSeqs = new BitSet(0);
-  private final LongObjectHashMap<Entry> open = new LongObjectHashMap<>(2);
+
+  /** With open addressing, each removal would scan all the later seqs of a backlog. */
+  private final Map<Long, Entry> open = new HashMap<>(2);
+
   private long oldestOpenSeq = FIRST_SEQ + 1;
   private long sent = FIRST_SEQ;
   private long confirmed = FIRST_SEQ;
