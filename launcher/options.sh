@@ -41,12 +41,15 @@ add_load_options() {
 }
 
 add_generator_options() {
+  local heap=4g collectors=2
+  # Java clients make far more garbage than lean planners. A collector that falls behind stops them all.
+  if [[ $* =~ -near-limit|-at-peak|leanPercent=0 ]]; then heap=12g collectors=4; fi
   add_load_options
   # Its own stalls would count as waits: those of a collector, and of touching fresh memory.
   options+=(-XX:+UseZGC -XX:-ZUncommit -XX:+AlwaysPreTouch -XX:InitialRAMPercentage=30
-    -XX:MaxRAMPercentage=30 -XX:ErgoHeapSizeLimit=4g -XX:+PerfDisableSharedMem)
-  # Beside local servers these threads get one core. The JVM would start as many as suit the machine.
-  if ((cores > 8)); then options+=(-XX:ConcGCThreads=2 -XX:CICompilerCount=4); fi
+    -XX:MaxRAMPercentage=30 -XX:ErgoHeapSizeLimit="$heap" -XX:+PerfDisableSharedMem)
+  # Beside local servers these threads may get one core. The JVM would start as many as suit the machine.
+  if ((cores > 8)); then options+=(-XX:ConcGCThreads="$collectors" -XX:CICompilerCount=4); fi
 }
 
 # Prints the option for a first heap of $1 thousandths of the memory, but of no more than 2 GiB. A
