@@ -57,6 +57,19 @@ test("a drag takes one round trip, though each step needs the version of the one
   expect(cluster.requests("edit")).toHaveLength(90);
 });
 
+test("a queue is not sent again and again to a server that sheds some of it", async () => {
+  const { world, cluster, starts } = harbour();
+  let attempts = 0;
+  cluster.fate = () => (++attempts % 8 === 0 ? "overloaded" : "served");
+  const { drag, finish } = await join(world);
+
+  upTo(100).map(drag);
+  await finish();
+
+  expect(starts()).toEqual(upTo(100));
+  expect(attempts).toBeLessThan(400);
+});
+
 test("a server that does not know `follows` gets one edit at a time", async () => {
   const { world, cluster } = harbour();
   cluster.knowsFollows = false;

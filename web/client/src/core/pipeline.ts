@@ -4,6 +4,7 @@ import type { LocalEdit } from "./local-edit.ts";
 import { attempt, type Names, type Successors } from "./submission.ts";
 
 const MAX_WINDOW = 1_024;
+const GROWTH_AFTER_OVERLOAD = 0.125;
 /** The early edits together delay a ping on a slow link about as much as the largest edit does. */
 const MAX_EARLY_BYTES = 250_000;
 /**
@@ -22,7 +23,8 @@ const MAX_AGE_MILLIS = 60_000;
  *
  * When it must be resent, the others are sent again after it, as in go-back-N. Each of those narrows
  * the window by one, and each outcome widens it by one, so a board that keeps holding or refusing
- * edits gets about one such resend for each outcome.
+ * edits gets about one such resend for each outcome. That is too many for an overloaded server, whose
+ * refusal therefore halves what is in use, and slows the widening.
  */
 export class Pipeline implements Successors {
   first: LocalEdit;
@@ -37,6 +39,7 @@ export class Pipeline implements Successors {
   #underWay = 0;
   #bytes = 0;
   #window = MAX_WINDOW;
+  #growth = 1;
   /** The link on which more edits may follow those that are under way, if there is one. */
   #link: Link | undefined;
   /** Up to this id, no edit that another client has left is to go first. */
@@ -79,7 +82,7 @@ export class Pipeline implements Successors {
     } else {
       this.#link = undefined;
     }
-    this.#window = Math.min(MAX_WINDOW, this.#window + 1);
+    this.#window = Math.min(MAX_WINDOW, this.#window + this.#growth);
     this.#fill();
     return true;
   }
@@ -96,14 +99,21 @@ export class Pipeline implements Successors {
    */
   rewind(): void {
     for (const edit of this.#sent.slice(0, this.#underWay)) edit.early = undefined;
-    this.#window = Math.max(1, this.#window - this.#underWay);
+    this.#window = Math.max(Math.min(1, this.#window), this.#window - this.#underWay);
     this.#underWay = 0;
     this.#bytes = 0;
     this.#link = undefined;
   }
 
+  onOverloaded(): void {
+    const inUse = Math.min(this.#window, this.#underWay);
+    this.rewind();
+    this.#window = inUse / 2;
+    this.#growth = GROWTH_AFTER_OVERLOAD;
+  }
+
   #fill(): void {
-    while (this.#link && this.#underWay < this.#window) {
+    while (this.#link && this.#underWay + 1 <= this.#window) {
       const next = this.#sent[this.#underWay] ?? this.#waiting.values().next().value;
       if (next === undefined || this.#bytes + next.bytes > MAX_EARLY_BYTES) return;
       const previous = (this.#sent[this.#underWay - 1] ?? this.first).name;

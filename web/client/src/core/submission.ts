@@ -59,6 +59,7 @@ export interface Names {
 export interface Successors {
   onFirstSent(): void;
   rewind(): void;
+  onOverloaded(): void;
   /**
    * For each client id, the `seq` up to which a search has shown that history lacks them. Otherwise
    * each would read the same history again.
@@ -194,7 +195,8 @@ export async function submit(
       }
     }
 
-    successors()?.rewind();
+    if (answer.reason === "overloaded") successors()?.onOverloaded();
+    else successors()?.rewind();
     const { client, at } = name;
     const inDoubt = edit.doubts.size > 0;
     const mayBeApplied = inDoubt || name.earlier !== undefined;

@@ -34,6 +34,7 @@ export interface Received {
 export type Fate =
   | "served"
   | "refused"
+  | "overloaded"
   | "malformed"
   | "held"
   /** Answered `unknown`, and ordered much later. */
@@ -306,6 +307,7 @@ export class ModelCluster {
     if (fate === "unanswered") order();
 
     if (fate === "refused") answer(denial("refused", "catching_up"));
+    else if (fate === "overloaded") answer(denial("refused", "overloaded"));
     else if (fate === "malformed") answer(denial("invalid", "malformed"));
     else if (fate === "late") answer(denial("unknown", "no_outcome"));
     else if (fate === "lost" || fate === "unanswered") this.#break(connection);

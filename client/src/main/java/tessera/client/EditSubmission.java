@@ -242,6 +242,9 @@ final class EditSubmission extends RetryingRequest {
 
   @Override
   void onRetrying(ServerMessage setback) {
+    if (setback.reason.equals("overloaded")) {
+      orderedBoards.forEach(ordered -> edits.pipelineOf(ordered).onOverloaded());
+    }
     edits.rewindTo(this);
     if (window != null && !isFailover(setback) && !window.onFailure()) {
       window = null;

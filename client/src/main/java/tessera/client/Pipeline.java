@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When the first edit must be resent, the others are sent again after it, as in go-back-N. Each
  * of those narrows the window by one, and each outcome widens it by one, so a board that keeps
- * holding or refusing edits gets about one such resend for each outcome.
+ * holding or refusing edits gets about one such resend for each outcome. That is too many for an
+ * overloaded server, whose refusal therefore halves what is in use, and slows the widening.
  */
 final class Pipeline {
   private static final int MAX_WINDOW = 1_024;
+
+  private static final double GROWTH_AFTER_OVERLOAD = 0.125;
 
   /** The early edits together delay a ping on a slow link less than the largest edit does. */
   private static final int MAX_EARLY_CHARS = 250_000;
@@ -37,7 +40,8 @@ final class Pipeline {
   private final TreeSet<EditSubmission> waiting = new TreeSet<>(OLDEST_FIRST);
   private long lastTicketWithoutKey;
   private int earlyChars;
-  private int window = MAX_WINDOW;
+  private double window = MAX_WINDOW;
+  private double growth = 1;
 
   /** The link on which more edits may follow those that are under way, if there is one. */
   private @Nullable ServerLink link;
@@ -80,7 +84,7 @@ final class Pipeline {
 
   /** Drops the first edit and returns the next, or null if the pipeline has come to its end. */
   @Nullable EditSubmission advance() {
-    window = Math.min(MAX_WINDOW, window + 1);
+    window = Math.min(MAX_WINDOW, window + growth);
     EditSubmission next = early.poll();
     if (next != null) {
       earlyChars -= next.chars();
@@ -112,6 +116,13 @@ final class Pipeline {
     }
   }
 
+  void onOverloaded() {
+    double inUse = Math.min(window, early.size());
+    rewind();
+    window = inUse / 2;
+    growth = GROWTH_AFTER_OVERLOAD;
+  }
+
   void sendEarly() {
     while (link != null && !waiting.isEmpty() && hasRoomFor(waiting.first())) {
       if (pool.isClosed() || !link.takesEarlyEdits() || hasBetterLink()) {
@@ -128,7 +139,7 @@ final class Pipeline {
   }
 
   private boolean hasRoomFor(EditSubmission edit) {
-    return early.size() < window
+    return early.size() + 1 <= window
         && earlyChars + edit.chars() <= MAX_EARLY_CHARS
         && edit.mayFollow();
   }

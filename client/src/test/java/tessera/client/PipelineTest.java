@@ -177,6 +177,24 @@ final class PipelineTest {
     assertThat(requests).isLessThan(3 * outcomes.size());
   }
 
+  @Test
+  void aQueueIsNotSentAgainAndAgainToAServerThatShedsSomeOfIt() {
+    var outcomes = submit(100);
+    var board = new ModelBoard();
+    int requests = 0;
+
+    while (!outcomes.get(outcomes.size() - 1).isDone()) {
+      Request request = world.next();
+      if (++requests % 8 == 0) {
+        request.fail("refused", "overloaded");
+      } else {
+        request.answer(board.judge(request, false));
+      }
+    }
+
+    assertThat(requests).isLessThan(4 * outcomes.size());
+  }
+
   private List<CompletableFuture<Outcome>> submit(int count) {
     return IntStream.range(0, count).mapToObj(i -> session.edit(edit(i))).toList();
   }
