@@ -62,8 +62,18 @@ public final class RequirementChecks {
     this.report = report;
     this.series = report.observed().series();
     this.end = report.setup().seconds("seconds");
-    this.first = faults.isEmpty() ? new Fault("", FaultKind.NONE, 0, end) : faults.get(0);
+    this.first = faults.isEmpty() ? burstOrWholeRun(report.setup()) : faults.get(0);
     this.last = faults.isEmpty() ? first : faults.get(faults.size() - 1);
+  }
+
+  private static Fault burstOrWholeRun(Setup setup) {
+    return hasBurst(setup)
+        ? new Fault("", FaultKind.NONE, setup.seconds("burstAt"), setup.seconds("burstFor"))
+        : new Fault("", FaultKind.NONE, 0, setup.seconds("seconds"));
+  }
+
+  private static boolean hasBurst(Setup setup) {
+    return setup.workload().containsKey("burstFor") && setup.seconds("burstFor") > 0;
   }
 
   public static List<Finding> of(Report report) {
@@ -85,7 +95,7 @@ public final class RequirementChecks {
   /** Sums up what the faults cost, and shows whether the generator kept up meanwhile. */
   static Optional<String> recoveryLine(Report report) {
     return Optional.of(new RequirementChecks(report))
-        .filter(musts -> musts.first.harm().hasVictim())
+        .filter(musts -> musts.first.harm().hasVictim() || hasBurst(report.setup()))
         .map(
             musts ->
                 Text.format(
@@ -100,9 +110,10 @@ public final class RequirementChecks {
                     Text.millis(report.between(0, musts.end).lateness().millisAt(100))));
   }
 
-  /** Returns the lowest rate of confirmed edits in any few seconds from the first fault on. */
+  /** Returns the lowest rate of confirmed edits in any few seconds of a burst, or after a fault. */
   private double worstGoodput() {
-    return IntStream.rangeClosed(first.atSecond(), end - GOODPUT_SECONDS)
+    int until = first.harm() == FaultKind.NONE ? first.endSecond() : end;
+    return IntStream.rangeClosed(first.atSecond(), until - GOODPUT_SECONDS)
         .mapToDouble(second -> report.between(second, second + GOODPUT_SECONDS).applied())
         .map(applied -> applied / GOODPUT_SECONDS)
         .min()

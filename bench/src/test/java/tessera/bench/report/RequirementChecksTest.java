@@ -123,6 +123,14 @@ final class RequirementChecksTest {
     assertThat(run.brief()).contains("worst 5 s 1/s (60%)");
   }
 
+  @Test
+  void aBurstIsJudgedLikeAFault() throws IOException {
+    Report run = run("surge-past-limit", second -> second >= 5 && second < 30 ? 9_000 : 2);
+
+    assertFinding(run, Requirement.P99_BACK_SECONDS, 13, true);
+    assertThat(run.brief()).contains("calm 13");
+  }
+
   private void metric(String name, String server, IntUnaryOperator bySecond) {
     for (int second = 0; second < 60; second++) {
       series.put(name, server, second, bySecond.applyAsInt(second));
@@ -138,12 +146,13 @@ final class RequirementChecksTest {
       second.bystanders().add(MILLISECONDS.toNanos(waitMillis.applyAsInt(i)));
     }
     var fault = new Fault("s9", workload.faultKind(), 20, workload.count("faultFor"));
+    List<Fault> faults = workload.count("burstFor") > 0 ? List.of() : List.of(fault);
     return new Report(
         new Setup("run", List.of(1), 1, "", "", 9, 1, 1, workload.settings()),
         0,
         0,
         null,
-        new Observed(null, null, series, List.of(fault), aftermath),
+        new Observed(null, null, series, faults, aftermath),
         new LatencyFloor(new LatencyHistogram(), new LatencyHistogram(), new LatencyHistogram()),
         tally);
   }
