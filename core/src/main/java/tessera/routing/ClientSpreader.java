@@ -1,10 +1,12 @@
 package tessera.routing;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.group.api.Group;
+import tessera.liveness.Vitals;
 
 /**
  * Chooses the {@code try} hint for a client that this server's own replica has answered.
@@ -15,8 +17,14 @@ import tessera.group.api.Group;
  * its own clients. Between the two rates a client stays where it is, so members that measure
  * slightly different rates do not pass it back and forth. Only a slow server sends its clients to a
  * far zone.
+ *
+ * <p>Members differ in their other work. One that is full therefore passes some of its clients to
+ * one that has time, and gets none from one that is less full.
  */
 final class ClientSpreader {
+  /** One client in so many is passed on in each second, which is how long vitals take to tell. */
+  private static final int CLIENTS_PER_RELIEF = 4;
+
   private final ServerId self;
   private final MonitoredServers monitoredServers;
   private final Zones zones;
@@ -33,8 +41,11 @@ final class ClientSpreader {
     ServerId best = self;
     if (traffic == Group.Traffic.LIGHT || isAvoided(self, group)) {
       best = group.sequencer();
-    } else if (traffic == Group.Traffic.HEAVY && request instanceof Request.Edit edit) {
-      best = assignedMember(edit.client(), group);
+    } else if (request instanceof Request.Edit edit) {
+      best = reliefFor(edit, group);
+      if (best == null && traffic == Group.Traffic.HEAVY) {
+        best = assignedMember(edit.client(), group);
+      }
     }
     boolean stays =
         best == null || self.equals(best) || (zones.isFar(best) && !isAvoided(self, group));
@@ -61,6 +72,22 @@ final class ClientSpreader {
     return monitoredServers.isSlow(member) && !usesSlowMembers(group);
   }
 
+  private @Nullable ServerId reliefFor(Request.Edit edit, Group group) {
+    Vitals own = monitoredServers.vitals(self);
+    if (!own.isFull()) {
+      return null;
+    }
+    long draw =
+        Hashing.xxh3_64().hashLongLongToLong(edit.client().hashCode(), edit.atMillis() / 1_000);
+    if (draw % CLIENTS_PER_RELIEF != 0) {
+      return null;
+    }
+    return group.roster().servers().stream()
+        .filter(it -> own.isRelievedBy(monitoredServers.vitals(it)) && isHealthy(it, group))
+        .min(Comparator.comparingInt(it -> monitoredServers.vitals(it).busyPercent()))
+        .orElse(null);
+  }
+
   private @Nullable ServerId assignedMember(String client, Group group) {
     ServerId best = null;
     long bestScore = Long.MIN_VALUE;
@@ -72,7 +99,12 @@ final class ClientSpreader {
         bestScore = score;
       }
     }
-    return best;
+    return best == null || isFullerThanSelf(best) ? self : best;
+  }
+
+  private boolean isFullerThanSelf(ServerId member) {
+    Vitals theirs = monitoredServers.vitals(member);
+    return theirs.isFull() && theirs.busyPercent() > monitoredServers.vitals(self).busyPercent();
   }
 
   private boolean isHealthy(ServerId member, Group group) {

@@ -15,6 +15,7 @@ import tessera.api.Reply;
 import tessera.base.ServerId;
 import tessera.liveness.Liveness;
 import tessera.liveness.Liveness.Verdict;
+import tessera.liveness.Vitals;
 import tessera.runtime.Clock;
 
 /**
@@ -128,6 +129,10 @@ public final class MonitoredServers {
 
   boolean hasFullDisk(ServerId server) {
     return !liveness.hasRoom(server);
+  }
+
+  Vitals vitals(ServerId server) {
+    return liveness.vitals(server);
   }
 
   Reply.Pace ownPace() {

@@ -24,6 +24,21 @@ public record Vitals(int busyPercent, int diskMillis, int stolenPercent) {
    */
   static final int SATURATED_PERCENT = 70;
 
+  /** Batching keeps a saturated loop below this, until its clients' edits begin to queue. */
+  private static final int FULL_PERCENT = 95;
+
+  /** A smaller difference between two servers may be noise. */
+  private static final int RELIEF_PERCENT = 12;
+
+  public boolean isFull() {
+    return busyPercent >= FULL_PERCENT;
+  }
+
+  /** Whether this server is full, and the other has clearly more time. */
+  public boolean isRelievedBy(Vitals other) {
+    return isFull() && other.busyPercent <= busyPercent - RELIEF_PERCENT;
+  }
+
   public boolean isSaturated() {
     return busyPercent >= SATURATED_PERCENT;
   }

@@ -52,6 +52,27 @@ class BusyBoardTest {
   }
 
   @Test
+  void aFullMemberPassesOnSomeOfItsClientsAndGetsNoMore() {
+    // Processors count for 20 points less than the loop, so this makes it 100% busy.
+    fleet.server(C).inNextTurn(() -> fleet.server(C).node(0).stack().setProcessors(120, 0));
+    offer(1_500, Duration.ofSeconds(3));
+
+    int kept = 0;
+    int passed = 0;
+    for (int client = 0; client < CLIENTS; client++) {
+      Set<ServerId> advised = advice(client, A, B);
+      assertThat(advised).doesNotContain(C);
+      boolean isAssignedToC = advised.size() == 2;
+      if (isAssignedToC && advice(client, C).contains(C)) {
+        kept++;
+      } else if (isAssignedToC) {
+        passed++;
+      }
+    }
+    assertThat(passed).isPositive().isLessThan(kept);
+  }
+
+  @Test
   void noClientIsSentToAMemberThatIsDown() {
     fleet.crash(C);
     offer(1_500, Duration.ofSeconds(3));
