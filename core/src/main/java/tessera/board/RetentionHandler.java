@@ -17,6 +17,11 @@ import tessera.board.multiboard.CommitParticipant;
 record RetentionHandler(Board board, BoardResources resources) implements ArchiveStream.Owner {
   /** Serves a request as of a read barrier, so it shows every change that has been answered. */
   void serve(Request.Retention request, CommitParticipant participant, Consumer<Answer> answer) {
+    if (request.days() == 0 && request.requireAt() == null) {
+      // No hold changes the retention, so a board in doubt can tell it too.
+      participant.answerAfterBarrier(() -> board.isSealed() ? board.refusal() : report(), answer);
+      return;
+    }
     board.whenCurrent(
         answer,
         current -> {

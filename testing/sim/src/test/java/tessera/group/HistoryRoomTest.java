@@ -199,6 +199,10 @@ final class HistoryRoomTest extends HistoryScenario {
       fleet.wipe(server);
       recover();
       fleet.runUntil(fleet.server(server)::isReady);
+      Submission own = fleet.planner("admin").send(new Request.Retention(board.name(), 0), server);
+      assertThat(answerTo(own))
+          .as("so no peer answers in its place")
+          .hasFieldOrPropertyWithValue("oldestSeq", 1L);
       assertThat(oldestStateOn(server)).isZero();
     }
   }

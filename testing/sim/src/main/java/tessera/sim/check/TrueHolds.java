@@ -203,8 +203,6 @@ final class TrueHolds implements Observer {
     } else if (request instanceof BackupRequest.Export export
         && !(export instanceof BackupRequest.Tail)) {
       return List.of(export.board());
-    } else if (request instanceof BackupRequest.Retain retain && retain.days() == 0) {
-      return List.of(retain.board());
     }
     return request instanceof Request.ReadCut cut ? cut.boards() : List.of();
   }

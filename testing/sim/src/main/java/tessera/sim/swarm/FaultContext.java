@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.base.ServerId;
 import tessera.group.api.GroupId;
@@ -22,6 +23,9 @@ import tessera.sim.world.SimulatedServer;
 /** The objects that faults act on, and the state that is carried from one fault to the next. */
 final class FaultContext {
   private static final int IMAGES_KEPT = 4;
+
+  /** An image, and how often the directory had been recovered when it was taken. */
+  private record KeptImage(SimulatedFolder.Image image, int generation) {}
 
   final SimulatedFleet fleet;
   final Swarm swarm;
@@ -49,7 +53,9 @@ final class FaultContext {
   /** Images of the lost disks that held edits which the survivors lack. */
   final Map<ServerId, SimulatedFolder.Image> lostDisks = new HashMap<>();
 
-  private final Map<ServerId, List<SimulatedFolder.Image>> images = new HashMap<>();
+  private final Map<ServerId, List<KeptImage>> images = new HashMap<>();
+  private final Map<ServerId, Integer> oldestGenerationsGiven = new HashMap<>();
+  private int generation;
   private final FaultTrigger lookout;
   private long truceEndNanos;
   private Runnable owed = () -> {};
@@ -195,16 +201,37 @@ final class FaultContext {
 
   /** Saves an image of the disk, and discards an earlier image if there are many. */
   void keepImage(SimulatedServer server) {
-    List<SimulatedFolder.Image> kept =
-        images.computeIfAbsent(server.id(), unused -> new ArrayList<>());
+    List<KeptImage> kept = images.computeIfAbsent(server.id(), unused -> new ArrayList<>());
     if (kept.size() == IMAGES_KEPT) {
       kept.remove(random.between(0, IMAGES_KEPT - 1));
     }
-    kept.add(server.image());
+    kept.add(new KeptImage(server.image(), generation()));
   }
 
-  Optional<SimulatedFolder.Image> oldImage(SimulatedServer server) {
-    return Optional.ofNullable(images.get(server.id())).map(random::pick);
+  /** Picks an image that the caller will put back, if it fits and the disk may become old. */
+  Optional<SimulatedFolder.Image> oldImage(
+      SimulatedServer server, Predicate<SimulatedFolder.Image> fits) {
+    Optional<KeptImage> picked =
+        Optional.ofNullable(images.get(server.id()))
+            .map(random::pick)
+            .filter(kept -> fits.test(kept.image()) && disks.allowsAgeing(server.id()));
+    picked.ifPresent(
+        kept -> oldestGenerationsGiven.merge(server.id(), kept.generation(), Math::min));
+    return picked.map(KeptImage::image);
+  }
+
+  /** Whether the server was given an image from before the directory's latest recovery. */
+  boolean gotDiskOfEarlierDirectory(ServerId server) {
+    return oldestGenerationsGiven.getOrDefault(server, Integer.MAX_VALUE) < generation();
+  }
+
+  private int generation() {
+    for (SimulatedServer server : fleet.servers()) {
+      if (server.isRunning()) {
+        generation = Math.max(generation, server.identity().clusterId().generation());
+      }
+    }
+    return generation;
   }
 
   boolean isFounding() {

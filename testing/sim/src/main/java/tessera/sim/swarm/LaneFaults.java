@@ -49,17 +49,15 @@ final class LaneFaults {
     }
     int lane = anyLane(context, victim);
     context
-        .oldImage(victim)
-        .filter(image -> lane < image.lanes().size() && context.disks.allowsAgeing(victim.id()))
+        .oldImage(victim, image -> lane < image.lanes().size())
         .ifPresent(image -> victim.restoreLane(lane, image.lanes().get(lane)));
     ServerFaults.crash(context, victim);
   }
 
   private static void ageFront(FaultContext context, SimulatedServer victim) {
     context
-        .oldImage(victim)
+        .oldImage(victim, image -> image.front().isPresent())
         .flatMap(SimulatedFolder.Image::front)
-        .filter(image -> context.disks.allowsAgeing(victim.id()))
         .ifPresent(image -> victim.spoilFront("an old", disk -> disk.restore(image)));
     ServerFaults.crash(context, victim);
   }

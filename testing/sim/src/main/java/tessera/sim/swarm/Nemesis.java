@@ -3,8 +3,10 @@ package tessera.sim.swarm;
 import static tessera.sim.world.EventQueue.MICROS;
 import static tessera.sim.world.EventQueue.MILLIS;
 
+import java.util.List;
 import tessera.base.ServerId;
 import tessera.sim.fleet.SimulatedFleet;
+import tessera.sim.world.SimulatedServer;
 
 /** Schedules the faults and chooses their victims, like Jepsen's nemesis. */
 final class Nemesis {
@@ -71,10 +73,19 @@ final class Nemesis {
     }
   }
 
-  /** A write that is given up begins a new era, and a disk from before it may need adopting. */
+  /**
+   * A write that is given up begins a new era, and a disk from before it may need adopting. Any
+   * other fence is left up, and so fails the run.
+   */
   private boolean isFencedAfterGivingUp() {
+    List<ServerId> fenced =
+        fleet.servers().stream()
+            .filter(it -> it.isRunning() && it.metric("fenced") > 0)
+            .map(SimulatedServer::id)
+            .toList();
     return context.hasGivenUpWrites
-        && fleet.servers().stream().anyMatch(it -> it.isRunning() && it.metric("fenced") > 0);
+        && !fenced.isEmpty()
+        && fenced.stream().allMatch(context::gotDiskOfEarlierDirectory);
   }
 
   private void onTurn() {

@@ -5,11 +5,9 @@ import static tessera.sim.world.EventQueue.MILLIS;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import tessera.base.ServerId;
 import tessera.sim.world.SimulatedArchive;
 import tessera.sim.world.SimulatedDisk;
-import tessera.sim.world.SimulatedFolder;
 import tessera.sim.world.SimulatedServer;
 
 /** Faults of processes, clocks and disks. */
@@ -195,10 +193,7 @@ final class ServerFaults {
   }
 
   static void bringBackOldDisk(FaultContext context, SimulatedServer victim) {
-    Optional<SimulatedFolder.Image> image = context.oldImage(victim);
-    if (image.isPresent() && context.disks.allowsAgeing(victim.id())) {
-      victim.restoreDisk(image.get());
-    }
+    context.oldImage(victim, any -> true).ifPresent(victim::restoreDisk);
     crashFor(context, victim, briefOrNot(context));
   }
 
