@@ -8,4 +8,4 @@ One of those failed: 881000070, at about `68a7a2df`. The directory never regaine
 2. At 7.52 s the simulator wiped A.
 3. At 7.54 s C restarted, met an unreadable stretch, and counted all its ledgers as damaged. Probably the same sector now lay under a write that it needed.
 
-Only E was then intact, and waiting is the safe answer. But the front log goes on writing over a sector that it has found bad, and the simulator does not count such a disk as bad. One of the two must change, and neither has yet.
+Only E was then intact, and waiting is the safe answer. But the front log had kept a sector that it had found bad, and [no longer does](../bugs/the-front-log-keeps-a-bad-sector.md).

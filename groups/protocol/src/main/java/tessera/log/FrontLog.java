@@ -2,6 +2,7 @@ package tessera.log;
 
 import static tessera.runtime.Front.NO_WRITE;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,12 +103,22 @@ public final class FrontLog {
     for (long file = 0; file < FILES; file++) {
       if (!files.segments().contains(file)) {
         missingFiles.add(file);
-      } else if (files.sizeOf(file) != fileBytes) {
+      } else if (files.sizeOf(file) != fileBytes || !isReadable(file)) {
         unfitFiles.add(file);
         missingFiles.add(file);
       }
     }
     files.onLoss(file -> onLost());
+  }
+
+  /** A bad sector that is left may look to the next start like a last write that is hidden. */
+  private boolean isReadable(long file) {
+    try {
+      files.readNow(file, 0, fileBytes);
+      return files.unreadableSectors(file).isEmpty();
+    } catch (UncheckedIOException e) {
+      return false;
+    }
   }
 
   /** Adds a log. All must be added before any is recovered. */

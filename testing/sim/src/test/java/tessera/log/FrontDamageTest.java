@@ -136,6 +136,21 @@ final class FrontDamageTest {
     assertThat(harmless).isBetween(1, sectors - 1);
   }
 
+  @Test
+  void aBadSectorThatOneStartHasMetCondemnsNothingAtTheNext() {
+    int sectors = rig.front.sizeOf(0) / rig.front.sectorBytes();
+    for (int sector = 0; sector < sectors; sector++) {
+      var other = new FrontFixture(1, 1).start().getBusy();
+      other.runFor(SECONDS.toNanos(1));
+      other.cutPower();
+      other.front.spoilSector(0, sector * other.front.sectorBytes());
+
+      other.start().getBusy().cutPower();
+
+      other.start().lanes.get(0).assertNothingIsLost();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 5, 8, 13, 21, 34})
   void anUnreadableLastWriteIsNoticedWhereverItLies(int earlierWrites) {
