@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -44,6 +45,7 @@ public final class Salvage {
       Supplier<byte[]> json,
       DedupWatermarks judged,
       int retainDays,
+      Map<String, String> labels,
       boolean isWhole) {}
 
   /** A checkpoint is copied as it is gathered and decoded, and then becomes a state. */
@@ -251,6 +253,7 @@ public final class Salvage {
         content.state()::toJson,
         machine.dedupTable().judged(machine.decisions().all()),
         machine.retainDays(),
+        machine.marks().labels(),
         isWhole);
   }
 
