@@ -26,3 +26,11 @@ The first try declared all edits of a damaged history missing, and kept them as 
 ## What is left
 
 If the damage takes the only record of a key, that server copies the history from its peers. So it does for the edits of its last ten seconds that were in no pack, if the damage lies among them.
+
+If no peer has them either, they are lost, as two expected failures in `DamagedLogHistoryTest` show. Edits whose only copy is destroyed cannot be saved. For the key, three designs were considered, and none has been built:
+
+| Design | Obstacle |
+| --- | --- |
+| A second record in another ledger. | Freeing a segment moves all its live records into one batch, so the two would soon be neighbours again. |
+| A key that contains its group's number. | Packs of an erased former life have that number too. The state also says which stored edits are wrong, so the history could serve only as a last resort. |
+| The state in a pack too. | That would work. But packs are read on another thread after the start, by when the replica has opened a blank history. It would have to go through the list of found histories, as a log's image does. |

@@ -49,4 +49,4 @@ That figure hid a blind spot. Most seeds failed at `ok-to-stop`, before any cras
 | A leaver without memory or room takes along edits that the others have cut. | It parks them, and the newcomer still wants them. |
 | A replica takes a snapshot, and all its donors are lost before it has copied the history. | No fix is possible, short of refusing to serve until the copy has ended: the edits were on no surviving disk. They are listed as lost. |
 | A copy that takes pages from several donors misses a day's first base. | Not real. The first edit of a day is the same on all replicas, and each gives it a base unless it lacks the memory. |
-| A kept copy never lends its last edit. | Nothing shows that this edit became safe, so the board may have another under its number. It stays readable in the copy. |
+| A kept copy never lends its last edit. | Nothing shows that this edit became safe, so the board may have another under its number. It stays readable in the copy. [Three attempts to mend that have failed](../bugs/a-kept-copy-withholds-its-last-edit.md). |

@@ -1,5 +1,7 @@
 package tessera.control;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.D;
@@ -8,13 +10,16 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.log.Log.Namespace;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -67,6 +72,49 @@ final class DamagedLogHistoryTest extends TwoSidesScenario {
     goOnWithout(members);
 
     assertHistoryHas(isAfterAnAcceptedLoss ? 2 * EDITS + 2 : EDITS + 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "only its key says whose a pack is", withExceptions = Violation.class)
+  void norDoesTheLossOfTheKey() {
+    SimulatedBoard north = beginWithAHistory();
+    fleet.runFor(Duration.ofMinutes(2));
+
+    requireAHistoryWithoutRecordsThatNameItsKey(north, true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "those edits have no other copy", withExceptions = Violation.class)
+  void norDoesDamageToEditsThatAreInNoPackYet() {
+    requireAHistoryWithoutRecordsThatNameItsKey(beginWithAHistory(), false);
+  }
+
+  /** The key begins a history's state, and comes before each of its edits that awaits a pack. */
+  private void requireAHistoryWithoutRecordsThatNameItsKey(SimulatedBoard north, boolean isState) {
+    fleet.runFor(Duration.ofMillis(300));
+    fleet.crash(D, E);
+    int number = north.group().orElseThrow().number();
+    byte[] state = OfflineLog.of(fleet.server(F)).ledger(Namespace.HISTORY, number).state();
+    String key = new String(requireNonNull(state), 0, Long.BYTES, ISO_8859_1);
+    String start = new String(state, 0, Long.BYTES + 2, ISO_8859_1);
+    SimulatedDisk disk = fleet.server(F).disk();
+    int flipped = 0;
+    for (long segment : disk.segments()) {
+      String text = new String(disk.readNow(segment, 0, disk.sizeOf(segment)), ISO_8859_1);
+      for (int at = text.indexOf(key); at >= 0; at = text.indexOf(key, at + 1)) {
+        if (text.startsWith(start, at) == isState) {
+          disk.flipBit(segment, at);
+          flipped++;
+        }
+      }
+    }
+    assertThat(flipped).isPositive();
+
+    goOnWithout(List.of(D, E));
+
+    Answer page = ask(new Request.History("north", 0, 1), F);
+    Violation.require(page instanceof Answer.Edits, "the history is whole", "%s", page);
+    assertHistoryHas(EDITS + 1);
   }
 
   private SimulatedBoard beginWithAHistory() {

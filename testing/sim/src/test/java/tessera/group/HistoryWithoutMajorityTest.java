@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
@@ -84,6 +85,40 @@ final class HistoryWithoutMajorityTest extends HistoryScenario {
 
     assertThat(status().lostHistory()).allMatch(gap -> gap.firstSeq() == EDITS);
     assertThat(editsFromTheFirstUpTo(skipped)).isGreaterThanOrEqualTo(Math.min(skipped, EDITS - 1));
+  }
+
+  /** The sequencer has confirmed a follower's state at the very end of its log. */
+  @Test
+  @ExpectedToFail(
+      value = "no record in the donor's log shows that its last edit was safe",
+      withExceptions = AssertionError.class)
+  void evenIfItEndsWithTheLastEditOfThatCopy() {
+    begin(FIVE.withSmallSettings());
+    fleet.crash(G, H);
+    makeHistory();
+    fleet.runFor(ofSeconds(1));
+    fleet.crash(D, F);
+    fleet.restart(G);
+    fleet.runUntil(() -> board.on(G).seq() == EDITS);
+    fleet.crash(E);
+    loseAllWhoMadeTheEdits();
+
+    fleet.restart(E);
+    fleet.runFor(ofMinutes(3));
+
+    assertThat(status().lostHistory()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no surviving disk has the edits before the snapshot",
+      withExceptions = AssertionError.class)
+  void theHistoryOutlivesADonorThatIsLostRightAfterTheSnapshot() {
+    giveASnapshotToG();
+
+    loseAllWhoMadeTheEdits();
+
+    assertThat(status().lostHistory()).isEmpty();
   }
 
   @Test
