@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import tessera.api.ActionLog;
 import tessera.api.Answer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
@@ -58,6 +59,7 @@ public final class Catalog {
       Directories directories,
       SurveyRound.Means means,
       BooleanSupplier isFenced,
+      ActionLog actions,
       FleetCalls fleet) {
     this.lanes = lanes;
     this.mirror = directories.mirror();
@@ -93,7 +95,7 @@ public final class Catalog {
             clock);
     this.feeds = new FeedRequests(mirror, reads, this::askKeeper, boards.heap(), deadlines, clock);
     this.quotas = new QuotaGuard(lanes.map(lane -> lane.quotas), boards, mirror, this, clock);
-    new DeletedBoardKeeper(boards, mirror, directory, means.router(), ages, clock).start();
+    new DeletedBoardKeeper(boards, mirror, directory, means.router(), ages, actions, clock).start();
   }
 
   public QuotaGuard quotas() {

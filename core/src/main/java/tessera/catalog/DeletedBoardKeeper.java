@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tessera.api.ActionLog;
 import tessera.api.Answer;
 import tessera.api.BoardMarks;
 import tessera.api.CatalogRequest;
@@ -52,6 +53,7 @@ final class DeletedBoardKeeper implements DirectoryMirror.Listener {
   private final DirectoryClient directory;
   private final Router router;
   private final DeletionAges ages;
+  private final ActionLog actions;
   private final Clock clock;
   private final Clock.Timer sweepTimer;
   private final Clock.Timer reportTimer;
@@ -66,12 +68,14 @@ final class DeletedBoardKeeper implements DirectoryMirror.Listener {
       DirectoryClient directory,
       Router router,
       DeletionAges ages,
+      ActionLog actions,
       Clock clock) {
     this.boards = boards;
     this.mirror = mirror;
     this.directory = directory;
     this.router = router;
     this.ages = ages;
+    this.actions = actions;
     this.clock = clock;
     this.sweepTimer = clock.timer(this::sweep);
     this.reportTimer = clock.timer(this::report);
@@ -185,12 +189,14 @@ final class DeletedBoardKeeper implements DirectoryMirror.Listener {
   /** Asks a board's servers how long it has been deleted, and lets it expire if most say enough. */
   private final class Poll {
     private final Board board;
+    private final String name;
     private final BoardMarks marks;
     private final long retentionMillis;
     private int missing;
 
     Poll(Board board) {
       this.board = board;
+      this.name = board.name();
       this.marks = board.marks();
       this.retentionMillis = retentionMillisOf(board);
       this.missing = board.group().roster().majority();
@@ -208,11 +214,9 @@ final class DeletedBoardKeeper implements DirectoryMirror.Listener {
 
     private void onAnswer(Answer given) {
       if (given instanceof Answer.Reached age && age.seq() >= retentionMillis && --missing == 0) {
-        board
-            .queries()
-            .serve(
-                new CatalogRequest.SetMarks(board.name(), marks.then(BoardMarks.Condition.EXPIRED)),
-                outcome -> {});
+        var expiry = new CatalogRequest.SetMarks(name, marks.then(BoardMarks.Condition.EXPIRED));
+        actions.record(
+            ActionLog.EXPIRE, name, outcome -> {}, ended -> board.queries().serve(expiry, ended));
       }
     }
   }

@@ -15,7 +15,7 @@ import tessera.group.api.GroupId;
 /**
  * The entries that one server's mirror held before the directory lost edits, kept until they have
  * been offered back to it. Each loss adds at most one mirror's worth. They are kept only in memory,
- * because the servers that hold the boards also report them.
+ * because that mirror stays on the disk meanwhile.
  */
 public final class LostEntries {
   private static final int MAX_OF_A_KIND = 128;

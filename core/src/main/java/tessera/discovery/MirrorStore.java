@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tessera.api.Event;
 import tessera.api.EventCodec;
@@ -46,6 +47,7 @@ public final class MirrorStore implements DirectoryMirror.Listener {
   private long tailBytes;
   private boolean needsCheckpoint;
   private boolean isErased;
+  private BooleanSupplier keepsFormer = () -> false;
 
   public MirrorStore(DirectoryMirror mirror, Log log, Clock clock) {
     this.mirror = mirror;
@@ -53,6 +55,12 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     this.ledger = log.ledger(Log.Namespace.SERVER, 1);
     this.checkpoint = new MirrorCheckpoint(log, ledger, this::onLost);
     this.saver = clock.timer(this::save);
+  }
+
+  /** Saves nothing while the copy on disk may be the last to have what the directory has lost. */
+  public MirrorStore keepingFormerWhile(BooleanSupplier condition) {
+    keepsFormer = condition;
+    return this;
   }
 
   /**
@@ -128,7 +136,10 @@ public final class MirrorStore implements DirectoryMirror.Listener {
   }
 
   private void save() {
-    if (checkpoint.isBeingWritten() && !log.isExhausted()) {
+    if (keepsFormer.getAsBoolean()) {
+      requireCheckpoint();
+      saver.setWithin(SAVE_DELAY_NANOS);
+    } else if (checkpoint.isBeingWritten() && !log.isExhausted()) {
       writePiece();
     } else if (!log.hasRoom()) {
       requireCheckpoint();
@@ -153,6 +164,7 @@ public final class MirrorStore implements DirectoryMirror.Listener {
     DirectoryMirror.Image image = mirror.toImage();
     // A full disk has no room for a second set of pieces.
     if (mirror.needsSnapshot()
+        || keepsFormer.getAsBoolean()
         || (log.isExhausted() && image.text().remaining() > MirrorCheckpoint.PIECE_BYTES)) {
       ledger.carryForward(this::onLost);
     } else {

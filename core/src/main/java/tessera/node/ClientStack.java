@@ -84,6 +84,7 @@ final class ClientStack {
                 mirror, directoryStack.directory, directoryStack.directoryForwarder, resolver),
             new SurveyRound.Means(name, directoryStack.router, directoryStack.addresses, deadlines),
             fencing.fence::isUp,
+            Lane.actionLogOf(nodes),
             (request, deadlineNanos, answer) ->
                 submit(request, deadlineNanos - clock.nanos(), answer));
     this.service =

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.admission.AdmissionQueue;
+import tessera.api.ActionLog;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Event;
@@ -85,6 +86,7 @@ public final class Lane {
   private final ClientStack clients;
   private final GracefulShutdown gracefulShutdown;
   private AuditCopies auditCopies = AuditCopies.NONE;
+  private ActionLog actionLog = ActionLog.NONE;
   private @Nullable Lanes lanes;
 
   /** Recovers this server's boards from the stack's log. */
@@ -200,12 +202,18 @@ public final class Lane {
         "unstable_bytes", "All memory held for resending", Metrics.Merge.SUM, this::unstableBytes);
     if (!stack.isStopped()) {
       new MirrorStore(directoryStack.mirror, stack.log(), stack.clock())
+          .keepingFormerWhile(recovery::isOfferingFormerMirror)
           .recover(stack.identity().cluster());
       boardStack.boards.recover(() -> stack.groups().start(decorator.apply(lifecycle)));
       FormerRecoveries.upgrade(
           stack.identity(), directoryStack.mirror, stack.groups(), fencing.adoption);
       new GivenUpWrites(
-              boardStack.boards, requests.directoryRequests::submit, stack.random(), stack.clock())
+              config.name().host(),
+              boardStack.boards,
+              requests.directoryRequests::submit,
+              actionLogOf(siblings),
+              stack.random(),
+              stack.clock())
           .start(stack.log().hasGivenUpWrite());
     }
   }
@@ -334,6 +342,15 @@ public final class Lane {
   /** Makes the all-clears wait for the audit log. Call it before the lane runs. */
   public void useAuditCopies(AuditCopies copies) {
     auditCopies = copies;
+  }
+
+  /** Has the server's own actions recorded there. Call it on the first lane, before that runs. */
+  public void useActionLog(ActionLog log) {
+    actionLog = log;
+  }
+
+  static ActionLog actionLogOf(Siblings<Lane> lanes) {
+    return ActionLog.ofFirst(lanes.map(lane -> lane.actionLog));
   }
 
   /** Holds this lane to the quotas that the supplier gives, on any thread, from time to time. */

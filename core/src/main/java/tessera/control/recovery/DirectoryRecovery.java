@@ -85,6 +85,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   /** Whether the former mirror had seen a restore end, which the directory may have lost. */
   private boolean sawRestoreEnd;
 
+  private boolean isOfferingFormerMirror;
   private long nextRollCallNanos;
   private long endNanos;
   private final Backoff pause = new Backoff(FIRST_PAUSE_NANOS, MAX_PAUSE_NANOS);
@@ -120,6 +121,11 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     named.add(servers, mirror.directory().eraNumber(), then);
   }
 
+  /** Whether the mirror from before a loss may have entries that the directory has yet to get. */
+  public boolean isOfferingFormerMirror() {
+    return isOfferingFormerMirror;
+  }
+
   boolean hasToldOfStrangers() {
     return strangers.isEmpty();
   }
@@ -129,6 +135,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     strangers.addAll(named.awaitedIn(mirror.directory().eraNumber()));
     strangers.addAll(awaitedStrangersIn(former));
     lost.addAll(former);
+    isOfferingFormerMirror = true;
     sawRestoreEnd |= former.isRestored() && !former.isRestoring();
     recovered.clear();
     boards.all().forEach(this::onReplicaChanged);
@@ -154,6 +161,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
   public void onDisagreement() {
     if (mirror.isDisowned()) {
       lost = new LostEntries();
+      isOfferingFormerMirror = false;
     }
   }
 
@@ -194,6 +202,7 @@ public final class DirectoryRecovery implements DirectoryMirror.Listener {
     Directory copy = mirror.directory();
     strangers.addAll(named.awaitedIn(copy.eraNumber())); // The era may have begun before a restart.
     DirectoryChange.Adopt offer = lost.nextOffer(copy);
+    isOfferingFormerMirror &= !isEmpty(offer);
     if (mayRecordId()) {
       List<ServerId> told = copy.format() >= Formats.KEPT_STRANGERS ? List.copyOf(strangers) : null;
       call(new DirectoryChange.RecordId(adoption.cluster(), told), () -> {});

@@ -8,9 +8,11 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.ActionLog;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
+import tessera.base.ServerId;
 import tessera.board.BoardTable;
 import tessera.group.api.Group;
 import tessera.group.api.Roster;
@@ -35,8 +37,10 @@ public final class GivenUpWrites {
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(8);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+  private final ServerId server;
   private final BoardTable boards;
   private final Commands commands;
+  private final ActionLog actions;
   private final RandomGenerator random;
   private final Clock clock;
   private final Clock.Timer timer;
@@ -44,7 +48,15 @@ public final class GivenUpWrites {
   private boolean isOutcomeUnknown;
   private String lastObstacle = "";
 
-  public GivenUpWrites(BoardTable boards, Commands commands, RandomGenerator random, Clock clock) {
+  public GivenUpWrites(
+      ServerId server,
+      BoardTable boards,
+      Commands commands,
+      ActionLog actions,
+      RandomGenerator random,
+      Clock clock) {
+    this.server = server;
+    this.actions = actions;
     this.boards = boards;
     this.commands = commands;
     this.random = random;
@@ -55,8 +67,22 @@ public final class GivenUpWrites {
   /** Call this once the boards are recovered. A replica may outlast the image that it came from. */
   public void start(boolean hasGivenUpImage) {
     if (hasGivenUpImage || isAny(Group::hasGivenUpWrite)) {
+      clock.timer(this::record).setAfter(0);
       askLater();
     }
+  }
+
+  /** The command has no audit log to write to, and has acted already, so nothing waits for this. */
+  private void record() {
+    actions.record(
+        ActionLog.GIVE_UP,
+        server.name(),
+        answer -> {
+          if (answer instanceof Answer.Refused) {
+            clock.timer(this::record).setAfter(FIRST_WAIT_NANOS);
+          }
+        },
+        ended -> ended.accept(new Report.Accepted("the write is given up")));
   }
 
   private boolean isAny(Predicate<Group> test) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tessera.api.ActionLog;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
 import tessera.api.CatalogRequest;
@@ -30,6 +31,9 @@ public record AdminAction(
     @Nullable String command) {
   /** The HTTP header with {@link #command}. */
   public static final String COMMAND_HEADER = "X-Tessera-Command";
+
+  /** Stands in place of the subject of an action that no client has asked this server for. */
+  static final String SERVER = "(server)";
 
   static final String LABEL = "label";
   private static final String BACKUP = "backup-or-restore";
@@ -69,10 +73,10 @@ public record AdminAction(
 
   Minimum minimum() {
     return switch (action) {
-      case "vouch", "accept-loss", "adopt", "remove" -> Minimum.ONE_DISK;
+      case "vouch", "accept-loss", "adopt", "remove", ActionLog.GIVE_UP -> Minimum.ONE_DISK;
       case "delete", "purge" ->
           KeptCopyName.matches(target) ? Minimum.ONE_DISK : Minimum.ONE_DISK_IF_ANY_IS_FULL;
-      case BACKUP -> Minimum.ONE_DISK_IF_ANY_IS_FULL;
+      case BACKUP, ActionLog.EXPIRE -> Minimum.ONE_DISK_IF_ANY_IS_FULL;
       default -> Minimum.TWO_SERVERS;
     };
   }

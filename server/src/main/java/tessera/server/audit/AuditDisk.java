@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import tessera.api.Reply;
 import tessera.base.ServerId;
 import tessera.group.GroupNode;
 import tessera.io.FileGuard;
@@ -44,6 +45,12 @@ public final class AuditDisk {
             stack.liveness()::release);
     var log = new ReplicatedAuditLog(node.self(), store, fleet, stack.links(), stack.clock());
     node.useAuditCopies(log.copies());
+    node.useActionLog(
+        (action, target, ended, proceed) ->
+            log.record(
+                new AdminAction(AdminAction.SERVER, action, target, ""),
+                reply -> ended.accept(reply.answer()),
+                finish -> proceed.accept(answer -> finish.accept(new Reply(answer, null)))));
     return log;
   }
 

@@ -95,6 +95,33 @@ class DirectoryLossTest extends FleetScenario {
     fleet.settle();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void aPinOutlastsRestartsOfAllServersThatHaveYetToOfferIt(int keepers) {
+    beginWithoutC(2, 6, keepers);
+    confirm(fleet.createBoard("rotterdam", D, E, F), D);
+    fleet.runFor(MOMENT);
+    fleet.crash(D, E, F);
+    goOnFromC();
+    fleet.restart(A, B);
+    fleet.runFor(RECOVERY);
+
+    for (ServerId server : List.of(D, E, F)) {
+      fleet.restart(server);
+      fleet.runUntil(() -> fleet.server(server).directory().eraNumber() > 0);
+      fleet.network().partition(List.of(server));
+      fleet.runFor(MOMENT);
+      fleet.crash(server);
+      fleet.network().heal();
+    }
+    assertThat(fleet.server(C).directory().board("rotterdam")).isNull();
+    fleet.heal();
+    fleet.runFor(RECOVERY);
+
+    assertThat(entryOf("rotterdam").pinned()).isTrue();
+    fleet.settle();
+  }
+
   @Test
   void theNameOfABoardWhoseServersAreDownIsKeptByAnyMirrorThatRemembersIt() {
     beginWithoutC(3, 7, 64);

@@ -13,6 +13,7 @@ import static tessera.sim.fleet.SimulatedFleet.F;
 import static tessera.sim.fleet.SimulatedFleet.G;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.api.ActionLog;
 import tessera.api.Answer;
 import tessera.api.BoardMarks;
 import tessera.api.CatalogAnswer;
@@ -237,6 +239,31 @@ class UndeletionTest extends FleetScenario {
     letHoursPass(5);
     assertThat(replicasOn(D) + replicasOn(E) + replicasOn(F)).isZero();
     setDeleted("north", true, G);
+  }
+
+  @Test
+  void aBoardExpiresOnlyOnceTheAuditLogHasARecordOfIt() {
+    begin(1, 7);
+    fleet.createBoard("north", D, E, F);
+    ask(new Request.Retention("north", 1), A);
+    setDeleted("north", true, A);
+    var full = new Answer.Refused(Answer.Refused.Reason.OVERLOADED, "no room", 1_000);
+    useActionLog((action, target, ended, proceed) -> ended.accept(full));
+    letHoursPass(28);
+    assertThat(replicasOn(D)).isOne();
+
+    var records = new ArrayList<String>();
+    useActionLog(
+        (action, target, ended, proceed) ->
+            proceed.accept(answer -> records.add(action + " " + target + " " + answer)));
+    letHoursPass(5);
+
+    assertThat(replicasOn(D)).isZero();
+    assertThat(records).singleElement().asString().contains("expire north", "EXPIRED");
+  }
+
+  private void useActionLog(ActionLog log) {
+    fleet.servers().forEach(server -> server.node(0).useActionLog(log));
   }
 
   @Test

@@ -8,6 +8,7 @@ import static tessera.sim.fleet.SimulatedFleet.D;
 import static tessera.sim.fleet.SimulatedFleet.E;
 import static tessera.sim.fleet.SimulatedFleet.F;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,26 @@ final class UnreadableLastWriteTest extends HistoryScenario {
             Answer.Confirmed.class,
             next -> assertThat(next.seqs().get(board.name())).isGreaterThan(lostSeq));
     assertThat(board.on(F).replica().group().roster().era()).isEqualTo(1);
+  }
+
+  @Test
+  void theServerRecordsThatItsWriteWasGivenUp() {
+    begin(THREE);
+    confirmAnEditWithoutFAndCutThePower();
+    restart(List.of(D, E), SimulatedDisk::spoilLastWrite);
+    assertStuck(D, E, F);
+    fleet.crash(D);
+    fleet.server(D).disk().giveUpLastWrites();
+    var records = new ArrayList<String>();
+
+    fleet.server(D).start();
+    fleet
+        .server(D)
+        .node(0)
+        .useActionLog((action, target, ended, proceed) -> records.add(action + " " + target));
+    fleet.runFor(ofSeconds(10));
+
+    assertThat(records).containsExactly("give-up-last-write D");
   }
 
   @Test
