@@ -12,12 +12,10 @@ A lane notes the time of its latest confirmation only when it answers an edit or
 
 ## Fix
 
-It now does so for a change of a board's labels, deletion mark or retention too.
+It first did so for a change of a board's labels, deletion mark or retention too. That left the case in which the answering server is down, and the same for a restored cluster's labels and deletions.
+
+Now the log is the record. Every change by a client carries the time that its board's clocks agreed on, and a board's state has that of its last one. At a meeting a server reports the latest in its replicas, including entries that it has logged and never delivered. A restore's own changes of retention carry no time. [The options](../decisions/edits-on-both-sides.md#what-a-replica-that-did-not-answer-knows) are in the decision.
 
 ## Test
 
-`HealedPartitionTest.soDoesOneOfTheLostServers`.
-
-## What is left
-
-The other replicas still note nothing. They would have to tell a fresh entry from one that they fetch or replay, or servers that were truly lost would stop the fleet when they return. That has not been tried. `HealedPartitionTest.aLostServersEditCountsAlthoughTheOneThatAnsweredIsDown` is expected to fail.
+`HealedPartitionTest.aLostServersChangeCountsAlthoughTheOneThatAnsweredIsDown`, `norDoesAClockThatIsSetForwardDuringARestartHideIt`, and `SuccessionTest.soDoesAnyOtherChangeButNotTheRestoresOwnRetention`.

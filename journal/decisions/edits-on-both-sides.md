@@ -26,6 +26,19 @@ The first version kept them in memory, and a restart of either side then hid the
 
 An ancestor without a working directory may merely have missed the recovery while its own boards went on. It counts only if some era names it as lost, or if its request to join was refused because of a board. Otherwise it joins by itself as before.
 
+## What a replica that did not answer knows
+
+At first only the server that answered noted the time, so [its absence hid the edit](../bugs/lost-servers-changes-go-uncounted.md). These options were weighed by reasoning, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Note the time when a replica applies an entry of a view that has its own process. | That tells fresh entries from replayed ones. But a follower applies them up to 2 s late, so lost servers that were paused would stop the fleet on waking. And one whose sequencer dies never learns that the last entry was confirmed. |
+| Note the time when it logs one. | It costs every edit something, and a paused server's socket still holds old entries. |
+| Use the board's own time. | Reads as of a time and the forgetting of outcomes advance that too, and a label does not. |
+| **Read the time of the last client's change from the state and the undelivered entries, at the meeting.** | Chosen. It costs an edit one assignment, a snapshot 7 bytes, and a meeting one pass over the server's replicas. |
+
+That time is a wall clock's, so each side judges it by its own clock, and either may find it recent. One clock that was set forward therefore hides nothing. A time in the future counts for nothing, so a clock that has fallen back by years stops nobody. A clock that is behind by more than the time from the last edit to the recovery, but not by more than that edit's age, costs one `server adopt`.
+
 ## The kind of a restore
 
 Making a flag mandatory would break every existing script, among them those that are run in an emergency. A restore without a flag is therefore the safe one: it says nothing about which cluster is to serve, and if both have a claim, neither does. `--trial` is the word that its edits do not matter. Repeating the command with either flag ends the wait.
@@ -37,13 +50,13 @@ Making a flag mandatory would break every existing script, among them those that
 
 ## What it costs
 
-- A mistaken `accept-loss` of the directory on a stray server, followed by one edit there, stops the whole fleet when they meet. So does that stray's old disk, a removed stray that returns, a stray pair without edits of which one is silent, and a forgotten server of a retired cluster with the same secret and seeds. One `server adopt` or wipe ends each.
+- A mistaken `accept-loss` of the directory on a stray server, followed by one edit there, stops the whole fleet when they meet. So does a stray pair without edits of which one is silent, and a forgotten server of a retired cluster with the same secret and seeds. One `server adopt` or wipe ends each.
 - A drill with the real cluster's secret needs `--trial`.
 - One small record for each lane and cluster id, and one a second while a server is missing.
 
 ## What is left
 
-- Under one directory, a board's latest era still goes on whatever the lost servers have confirmed since. That is the operator's command and no ranking, as is `restore --replace`.
-- A wall clock that is set forward during a restart makes the ancestor's last edit look older, and the descendant may then serve, as the command has said.
-- A label or a deletion on a restored cluster is known only to the servers that took it. While all of those are down, the old cluster may serve.
+- Under one directory, a board's latest era still goes on whatever the lost servers have confirmed since, and so does a cluster after `restore --replace`. This was an assumption, and is now listed as a bug. The evidence is there: a frozen replica's last change is later than the new era's beginning. But acting on it needs a fence for one board, which the new era must order, and a command that lifts it, since `server adopt` concerns directories. The board's clients have also been served for the whole partition by then. It has not been built.
+- A change is known only to its answering server if its board's clocks were tied, so that it has no time, or if it lies in a log that its server has no memory to open.
+- A purge on the lost or the restored side is not dated. `server adopt` lists it.
 - Both sides serve until they meet.

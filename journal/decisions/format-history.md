@@ -159,3 +159,4 @@ Format 13 adds these:
 | Revisions | A change of a board's settings or an order that names one, the questions for them, and their record in a board's snapshot and in the directory. |
 | An edit | A forwarded revert's `toSeq`, and an entry that only confirms an empty revert, or rejects a version of another era. |
 | A restored board | The size and the pins with which it was created. |
+| The time of a change | A change of a board's settings carries one, a snapshot has that of the board's last change, and servers tell each other the latest when they meet. The directory records whose edits an adoption or a removal has given up. |

@@ -1,5 +1,6 @@
 package tessera.board;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tessera.base.ActiveFormat;
 import tessera.base.Encoder;
@@ -28,4 +29,5 @@ record BoardResources(
     SlowReads slowReads,
     Consumer<Board> historyListener,
     SnapshotPacer snapshots,
+    BooleanSupplier isRestoring,
     Encoder scratch) {}

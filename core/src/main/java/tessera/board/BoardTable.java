@@ -51,6 +51,7 @@ public final class BoardTable {
   private Consumer<Board> historyListener = board -> {};
   private Runnable heapListener = () -> {};
   private BooleanSupplier isFenced = () -> false;
+  private BooleanSupplier isRestoring = () -> false;
 
   public BoardTable(
       ServerId self,
@@ -84,6 +85,7 @@ public final class BoardTable {
             new SlowReads(replayer, heap, clock),
             board -> historyListener.accept(board),
             new SnapshotPacer(heap.limitOfEachLane(HeapShare.STATE_CACHE), heap.copyRoom(), clock),
+            () -> isRestoring.getAsBoolean(),
             new Encoder());
     archive.setFullListener(() -> liveness.announceFullStore(archive.isFull()));
     metrics.gauge(
@@ -195,6 +197,11 @@ public final class BoardTable {
   /** Sets what says whether this server is fenced. */
   public void useFence(BooleanSupplier isFenced) {
     this.isFenced = isFenced;
+  }
+
+  /** Sets what says whether the cluster is being restored from a backup. */
+  public void useRestore(BooleanSupplier isRestoring) {
+    this.isRestoring = isRestoring;
   }
 
   /**

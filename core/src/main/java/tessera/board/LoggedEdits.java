@@ -36,6 +36,28 @@ public final class LoggedEdits {
     return mayBeIn(replica) && !isSealed ? group.logEra() : NO_ERA;
   }
 
+  /** Returns the time of the latest change by a client that the log shows, or 0. */
+  public static long changeMillisOf(Board replica) {
+    replica.group().deliverDeferred();
+    long[] latest = {replica.isCreated() ? replica.machine().changeMillis() : 0};
+    replica
+        .group()
+        .hasUndelivered(
+            bytes -> {
+              long millis = bytes == null ? 0 : BoardMessage.read(bytes).changeMillis();
+              latest[0] = millis == 0 ? latest[0] : millis;
+              return false;
+            });
+    return latest[0];
+  }
+
+  /** Whether the board was not restored from a backup, or has been changed since. */
+  public static boolean isChangedSinceRestore(Board replica) {
+    return changeMillisOf(replica) != 0
+        || (replica.isCreated()
+            && replica.machine().content().timeMillis() >= replica.machine().restoreMillis());
+  }
+
   /** Whether the replica knows that its group has ordered the seal. */
   public static boolean hasSafeSeal(Board replica) {
     replica.group().deliverDeferred();

@@ -85,10 +85,11 @@ final class MarksHandler {
 
   /** Orders a {@link CatalogRequest.SetMarks} or a {@link CatalogRequest.Configure}. */
   void set(CatalogRequest.ToBoard request, Consumer<Answer> answer) {
+    long millis = resources.isRestoring().getAsBoolean() ? 0 : board.agreedWallMillis();
     participant.multicast(
         request instanceof CatalogRequest.SetMarks change
             ? new BoardMessage.SetMarks(change.next())
-            : new BoardMessage.Configure((CatalogRequest.Configure) request),
+            : new BoardMessage.Configure((CatalogRequest.Configure) request, millis),
         answer);
   }
 

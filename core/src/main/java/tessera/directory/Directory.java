@@ -709,6 +709,8 @@ public final class Directory implements State, StreamedState, EraAware {
       return setFence(fence().after(record));
     } else if (change instanceof DirectoryChange.LiftFence lift) {
       return setFence(fence().after(lift));
+    } else if (change instanceof DirectoryChange.Waive waive) {
+      return setFence(Optional.of(fence().after(waive)));
     } else if (change instanceof DirectoryChange.Adopt adopt) {
       return recoveryRules().adopt(adopt);
     } else if (change instanceof DirectoryChange.EndRecovery end) {

@@ -460,7 +460,9 @@ public final class Meetings implements ClusterCheck.Fencing {
       rank(
           own.works(),
           ourServers.stream().anyMatch(Standing::works) || hasPrevailedOver(theirs),
-          theirs.contesting(ownEdits.areUnderOtherId(other) || ownEdits.areOnLostServer(other)));
+          theirs.contesting(
+              (ownEdits.areUnderOtherId(other) || ownEdits.areOnLostServer(other))
+                  && !ownEdits.areGivenUp(other)));
     } else if (isForeign) {
       strangers.add(theirs.cluster().id());
       trim(strangers);

@@ -3,6 +3,7 @@ package tessera.fence;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.board.Board;
 import tessera.board.BoardTable;
+import tessera.board.LoggedEdits;
 import tessera.directory.Directory;
 import tessera.directory.DirectoryApp;
 import tessera.directory.DirectoryMirror;
@@ -37,12 +39,17 @@ import tessera.runtime.Clock;
  *       lane logs the id before the first such change.
  *   <li>{@code accept-loss} and {@code restore} give up what the former servers had. Their own
  *       edits are those that they have confirmed since, because they were only cut off. Each side
- *       says how long ago its event was, so their clocks need not agree.
+ *       says how long ago its event was, so their clocks need not agree. A logged change is also
+ *       dated by the other side's clock, in case its own server's has been set since.
+ *   <li>{@code server adopt} and {@code server remove} give up what a server had until then.
  * </ul>
  */
 public final class OwnEdits {
   /** A loss takes longer than this to notice and to accept. */
   private static final long SAVE_NANOS = SECONDS.toNanos(1);
+
+  /** A lane of another cluster meets this server's lanes, and speaks for itself. */
+  private static final Activity NONE = new Activity(List.of(), null, false, null);
 
   private final Siblings<OwnEdits> lanes;
   private final Adoption adoption;
@@ -92,6 +99,12 @@ public final class OwnEdits {
     if (record.changedIn() != adoption.cluster().id() && isChange(request)) {
       noteChange();
     }
+    // No replica's log dates these, and an earlier change under this id may have been given up.
+    if ((request instanceof Request.CreateBoard || request instanceof Command.Delete)
+        && adoption.cluster().generation() > 0) {
+      record.onConfirmed(clock.nanos());
+      save();
+    }
   }
 
   private void noteChange() {
@@ -136,8 +149,9 @@ public final class OwnEdits {
         && copy.roster().size() > 1) {
       noteChange();
     }
+    long cluster = adoption.cluster().id();
     lanes.readAll(
-        OwnEdits::ofThisLane,
+        lane -> lane.adoption.cluster().id() == cluster ? lane.ofThisLane() : NONE,
         all ->
             then.accept(
                 new Activity(
@@ -146,25 +160,47 @@ public final class OwnEdits {
                         .flatMap(it -> Stream.ofNullable(it.confirmedMillisAgo()))
                         .min(Comparator.naturalOrder())
                         .orElse(null),
-                    isTurnedAway)));
+                    isTurnedAway,
+                    all.stream()
+                        .flatMap(it -> Stream.ofNullable(it.changeMillis()))
+                        .max(Comparator.naturalOrder())
+                        .orElse(null))));
   }
 
-  /** The servers that took a restored cluster's changes may be down, but its replicas show them. */
+  /** The servers that took a change may be down, but every replica that has logged it shows it. */
   private Activity ofThisLane() {
+    List<Board> replicas =
+        boards.all().stream().filter(it -> !it.group().id().equals(DirectoryApp.GROUP)).toList();
     if (record.changedIn() != adoption.cluster().id()
-        && mirror.directory().isRestored()
         && !mirror.directory().isRestoring()
         && adoption.cluster().equals(mirror.directory().clusterId())
         && adoption.cluster().generation() == 0
-        && boards.all().stream()
-            .filter(it -> !it.group().id().equals(DirectoryApp.GROUP))
-            .anyMatch(Board::isChangedSinceRestore)) {
+        && replicas.stream().anyMatch(LoggedEdits::isChangedSinceRestore)) {
       noteChange();
     }
+    List<Long> times =
+        replicas.stream().map(LoggedEdits::changeMillisOf).filter(it -> it != 0).toList();
     return new Activity(
         Stream.of(record.changedIn()).filter(this::isOwn).toList(),
-        record.millisSinceConfirming(),
-        false);
+        Stream.concat(
+                Stream.ofNullable(record.millisSinceConfirming()),
+                times.stream().flatMap(this::millisSince))
+            .min(Comparator.naturalOrder())
+            .orElse(null),
+        false,
+        times.stream().max(Comparator.naturalOrder()).orElse(null));
+  }
+
+  /** A time in the future says only that a clock is wrong. */
+  private Stream<Long> millisSince(long wallMillis) {
+    return Stream.of(clock.wallMillis() - wallMillis).filter(ago -> ago >= 0);
+  }
+
+  /** Whether an operator has given up that server's edits, and it has confirmed none since. */
+  boolean areGivenUp(Report.Introduction other) {
+    return mirror.directory().fence().waiverOf(other.standing()).stream()
+        .flatMap(waiver -> millisSince(waiver.wallMillis()))
+        .anyMatch(millis -> !hasConfirmedWithin(millis, other));
   }
 
   /** Whether the other server's side has taken changes under an id that this one never had. */
@@ -199,8 +235,13 @@ public final class OwnEdits {
   }
 
   private boolean hasConfirmedWithin(long millis, Report.Introduction other) {
-    Long ago = other.activity() == null ? null : other.activity().confirmedMillisAgo();
-    return ago != null && ago < millis && hasFormat();
+    Activity activity = other.activity();
+    return activity != null
+        && hasFormat()
+        && Stream.concat(
+                Stream.ofNullable(activity.confirmedMillisAgo()),
+                Stream.ofNullable(activity.changeMillis()).flatMap(this::millisSince))
+            .anyMatch(ago -> ago < millis);
   }
 
   /** A board of that server has gone on without it, or has lost its name. */

@@ -73,6 +73,7 @@ final class Fencing {
     this.fence =
         new Fence(name, siblings.map(lane -> lane.fence), identity, mirror, ownEdits, log, metrics);
     boards.useFence(fence::isUp);
+    boards.useRestore(() -> mirror.directory().isRestoring());
     var probe = new DirectoryProbe(mirror, directory, clock);
     var uptime = new DirectoryUptime(site, boards, mirror, foreignCalls, clock);
     this.fenceRecorder = new FenceRecorder(fence, probe, uptime, mirror, directory, clock);

@@ -88,6 +88,19 @@ public sealed interface BoardMessage {
     return Timestamps.NONE;
   }
 
+  /** Returns when this was sent if it is a client's change, and otherwise 0. */
+  default long changeMillis() {
+    BoardMessage own = withoutCarriedSteps();
+    if (own != this) {
+      return own.changeMillis();
+    }
+    boolean isChange =
+        this instanceof Edit
+            || this instanceof Decide
+            || (this instanceof Asked asked && asked.step() instanceof MultiBoardStep.Commit);
+    return isChange ? Math.max(0, timestamps().timeMillis()) : 0;
+  }
+
   /** Returns this message in a form that is not {@linkplain Edit tentative}. */
   default BoardMessage asFinal() {
     return this;
@@ -146,7 +159,7 @@ public sealed interface BoardMessage {
       case RETAIN -> new Retain(in.int31());
       case REQUIRE_AT -> new RequireAt(in.flag());
       case SET_MARKS -> new SetMarks(BoardMarks.read(in));
-      case CONFIGURE -> new Configure(CatalogRequest.Configure.readFields(in));
+      case CONFIGURE -> new Configure(CatalogRequest.Configure.readFields(in), in.number());
       case SET_TIME_BACK -> new SetTimeBack(in.number(), in.number());
       case REDONE -> Redone.read(in);
       case SKIP -> new Skip(in.number(), in.number());
@@ -213,11 +226,16 @@ public sealed interface BoardMessage {
     }
   }
 
-  /** A client's change of the labels, the deletion mark or the retention, from format 14 on. */
-  record Configure(CatalogRequest.Configure request) implements BoardMessage {
+  /**
+   * A client's change of the labels, the deletion mark or the retention, from format 14 on.
+   *
+   * @param changeMillis is 0 for a step of a restore
+   */
+  record Configure(CatalogRequest.Configure request, long changeMillis) implements BoardMessage {
     @Override
     public void write(Encoder out, int format) {
       request.writeFields(Kind.CONFIGURE.begin(out, format));
+      out.number(changeMillis);
     }
   }
 

@@ -3,12 +3,15 @@ package tessera.control.recovery;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Standing;
+import tessera.base.ClusterId;
+import tessera.base.Formats;
 import tessera.base.ServerId;
 import tessera.control.OpenCommand;
 import tessera.directory.DirectoryChange;
@@ -43,9 +46,27 @@ public record FenceLifting(DirectoryMirror mirror, ForeignCalls calls, Clock clo
                 remove.server()
                     + " still runs and follows another directory: adopt it, or stop it");
           } else {
-            strikeOff(remove.server(), command, () -> then.accept(true));
+            waive(
+                Map.of(remove.server(), rival.get().cluster()),
+                command,
+                () -> strikeOff(remove.server(), command, () -> then.accept(true)));
           }
         });
+  }
+
+  /** Gives up the servers' edits in their clusters, so that their old disks stop nobody. */
+  void waive(Map<ServerId, ClusterId> clusters, OpenCommand command, Runnable then) {
+    long millis = clock.wallMillis();
+    List<FenceRecord.Waiver> waivers =
+        clusters.entrySet().stream()
+            .map(it -> new FenceRecord.Waiver(it.getKey().host(), it.getValue().id(), millis))
+            .distinct()
+            .toList();
+    if (waivers.isEmpty() || mirror.directory().format() < Formats.DATED_CHANGES) {
+      then.run();
+    } else {
+      command.change(new DirectoryChange.Waive(waivers), then);
+    }
   }
 
   /** The removal as such may be impossible, as when no server is free to take its place. */

@@ -279,6 +279,13 @@ public record ServerAdoption(
         return;
       }
       command.onTimeoutSay("not every server has answered: look at the status, and repeat this");
+      var clusters = new TreeMap<ServerId, ClusterId>();
+      foreign.forEach((lane, held) -> clusters.put(lane, held.cluster()));
+      new FenceLifting(mirror, calls, clock)
+          .waive(clusters, command, () -> giveOrders(effects, report));
+    }
+
+    private void giveOrders(List<AdoptionEffects> effects, Report.Adoption report) {
       // An era that is set aside may hold half of a move, which must be looked for from now on.
       command.change(
           new DirectoryChange.NoteAdoption(),

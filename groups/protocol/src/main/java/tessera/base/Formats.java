@@ -175,6 +175,9 @@ public final class Formats {
   /** The feed reads boards through relays, and a keeper tells it only of surveys that are new. */
   public static final int RELAYED_FEED = 14;
 
+  /** A board knows when a client last changed it, and the directory whose edits were given up. */
+  public static final int DATED_CHANGES = 14;
+
   /** A board orders and remembers an empty revert, and the rejection of another era's version. */
   public static final int ORDERED_OUTCOMES = 14;
 

@@ -15,7 +15,7 @@ import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.SimulatedOperator;
 
 /** Backs up and restores fleets whose boards the checkers do not follow. */
-final class BackupOfFleet {
+public final class BackupOfFleet {
   private BackupOfFleet() {}
 
   static BackupArchive take(SimulatedFleet fleet) {
@@ -29,7 +29,7 @@ final class BackupOfFleet {
     return begin(new SimulatedOperator(fleet, 1));
   }
 
-  static List<BackupArchive> begin(ClusterClient cluster) {
+  public static List<BackupArchive> begin(ClusterClient cluster) {
     var records = new ArrayList<byte[]>();
     var taken = new ArrayList<BackupArchive>();
     ToIntFunction<byte[]> file =

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
@@ -77,12 +78,16 @@ class FenceTest extends TwoDirectoriesScenario {
     assertThat(stateVia(D)).contains("recovered");
   }
 
-  @Test
-  void aFencedServerShowsWhatItHasAndChangesNoBoard() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFencedServerShowsWhatItHasAndChangesNoBoard(boolean hasEdit) {
     uneditedStrayC(4);
+    if (hasEdit) {
+      confirm("alone", C);
+    }
     heal();
 
-    assertThat(stateAtLeast(C)).contains("before").doesNotContain("working");
+    assertThat(stateAtLeast(C)).contains(hasEdit ? "alone" : "before").doesNotContain("working");
     assertThat(ask(new Command.ListBoards(), C)).asString().contains("north");
     for (Request request :
         List.of(
@@ -93,8 +98,10 @@ class FenceTest extends TwoDirectoriesScenario {
             new Command.Delete("north"))) {
       assertThat(ask(request, C)).asString().contains("Refused", "C is fenced", "server adopt");
     }
+    // While both sides are fenced, either may need that command before it can adopt the other.
+    String why = hasEdit ? "lacks a majority" : "is fenced";
     assertTurnedDown(
-        new Command.AcceptLoss(allBut(C), Command.ALL_BOARDS, true), C, NOT_POSSIBLE, "is fenced");
+        new Command.AcceptLoss(allBut(C), Command.ALL_BOARDS, true), C, NOT_POSSIBLE, why);
   }
 
   /** They cannot form a view without C, and a replica applies its last edits only in a view. */
@@ -259,8 +266,8 @@ class FenceTest extends TwoDirectoriesScenario {
 
   /** Only F hears from the other side, and some of the others have excerpts. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theFenceReachesServersThatNeverMeetTheOtherSide(boolean hasDirectory) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void theFenceReachesServersThatNeverMeetTheOtherSide(boolean hasDirectory, boolean hasGoneOn) {
     beginUnchecked(FleetLayout.of(8).with(FleetSettings.DEFAULT.withKeepers(4)));
     fleet.createBoard("north", D, E, F, G, H);
     confirm("before", F);
@@ -270,7 +277,9 @@ class FenceTest extends TwoDirectoriesScenario {
     goOnWithout(allBut(C, D), C);
     fleet.runFor(AGES);
     assertThat(status(C).directory()).hasSize(2);
-    confirm("old side", G);
+    if (hasGoneOn) {
+      confirm("old side", G);
+    }
     if (!hasDirectory) {
       fleet.crash(A, B);
       fleet.runFor(NOTICED);
@@ -281,7 +290,7 @@ class FenceTest extends TwoDirectoriesScenario {
     fleet.runFor(AGES);
 
     assertFenced(List.of(E, F, G, H));
-    assertThat(List.of(C, D)).noneMatch(this::isFenced);
+    assertThat(List.of(C, D)).allMatch(id -> isFenced(id) == hasGoneOn);
   }
 
   @Test
@@ -311,9 +320,7 @@ class FenceTest extends TwoDirectoriesScenario {
     assertOnlyTheseServe(List.of(A, B), "west");
     fleet.restart(C, D);
     fleet.runFor(AGES);
-    assertNeitherServes();
-    adopt(List.of(C, D), A);
-    assertThat(stateVia(A)).contains("west").doesNotContain("east");
+    assertOnlyTheseServe(List.of(A, B), "west");
   }
 
   /** E has met the other side while it could not reach its directory, and has told nobody. */

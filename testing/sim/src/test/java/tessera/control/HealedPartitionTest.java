@@ -12,6 +12,8 @@ import static tessera.sim.fleet.SimulatedFleet.H;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +22,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
+import tessera.api.Report;
+import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
 import tessera.sim.fleet.FleetLayout;
@@ -90,6 +94,12 @@ final class HealedPartitionTest extends TwoDirectoriesScenario {
 
     // C may serve, if the others were fenced before it asked them. They have nothing that it lacks.
     assertThat(List.<ServerId>of(A, B)).allMatch(this::isFenced);
+    if (isFenced(C)) {
+      assertNeitherServes();
+    } else {
+      assertThat(ask(new Request.Read("north", OptionalLong.empty()), C))
+          .isEqualTo(Answer.Invalid.deleted("north"));
+    }
   }
 
   @Test
@@ -103,19 +113,129 @@ final class HealedPartitionTest extends TwoDirectoriesScenario {
     assertThat(fleet.serverIds()).allMatch(this::isFenced);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "only the replica that answered knows when the edit was confirmed",
-      withExceptions = AssertionError.class)
-  void aLostServersEditCountsAlthoughTheOneThatAnsweredIsDown() {
+  /** If A crashes at once, B has logged the change, and never learns that it was confirmed. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 3", "false, 0", "false, 3"})
+  void aLostServersChangeCountsAlthoughTheOneThatAnsweredIsDown(boolean isEdit, int seconds) {
     part(5);
-    confirm("old side", A);
-    fleet.runFor(NOTICED);
+    if (isEdit) {
+      confirm("old side", A);
+    } else {
+      assertThat(ask(new CatalogRequest.SetDeleted("north", true, false), A))
+          .isInstanceOf(Report.Accepted.class);
+    }
+    fleet.runFor(Duration.ofSeconds(seconds));
     fleet.crash(A);
+    fleet.restart(B);
 
     heal();
 
-    assertThat(List.<ServerId>of(C, D, E)).allMatch(this::isFenced);
+    assertNeitherServes();
+  }
+
+  @Test
+  void norDoesAClockThatIsSetForwardDuringARestartHideIt() {
+    part(5);
+    confirm("old side", A);
+    fleet.runFor(NOTICED);
+    fleet.crash(A, B);
+    Stream.of(A, B).forEach(id -> fleet.server(id).setClock(Duration.ofHours(2).toMillis()));
+    fleet.restart(A, B);
+
+    heal();
+
+    assertNeitherServes();
+  }
+
+  /** B applies the edit only when it wakes, which does not make that a later one. */
+  @Test
+  void lostServersThatWerePausedWithAnEditStopNobody() {
+    cutOff(5);
+    confirm("given up", A);
+    Stream.of(A, B).forEach(id -> fleet.server(id).pause());
+    fleet.runFor(NOTICED);
+    goOnWithout(List.of(A, B), C);
+    confirm("new side", C);
+
+    Stream.of(A, B).forEach(id -> fleet.server(id).resume());
+    heal();
+
+    assertOnlyTheseServe(List.of(C, D, E), "new side");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "C"})
+  void norDoTrulyLostOnesIfAClockHasFallenBackByYears(String wrong) {
+    cutOff(5);
+    fleet.crash(A, B);
+    goOnWithout(List.of(A, B), C);
+    confirm("new side", C);
+    fleet.server(new ServerId(wrong)).setClock(-Duration.ofDays(1_000).toMillis());
+
+    fleet.restart(A, B);
+    heal();
+
+    assertOnlyTheseServe(List.of(C, D, E), "new side");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aStraysEditsThatWereGivenUpStopNobodyButItsLaterOnesDo(boolean isAdopted, boolean goesOn) {
+    beginUnchecked(FleetLayout.of(5));
+    fleet.createBoard("north", A, B, C);
+    confirm("before", A);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(C));
+    fleet.runFor(NOTICED);
+    goOnWithout(allBut(C), C);
+    confirm("alone", C);
+    fleet.runFor(NOTICED);
+    var strayDisk = fleet.server(C).image();
+    heal();
+    assertNeitherServes();
+    if (isAdopted) {
+      adopt(List.of(C), A);
+    } else {
+      fleet.crash(C);
+      order(new Command.Remove(C), A);
+      fleet.runFor(AGES);
+    }
+
+    fleet.network().partition(List.of(C));
+    fleet.server(C).restoreDisk(strayDisk);
+    fleet.restart(C);
+    fleet.runFor(NOTICED);
+    if (goesOn) {
+      vouchFor(C);
+      confirm("later", C);
+    }
+    heal();
+
+    assertThat(fleet.serverIds()).allMatch(id -> isFenced(id) == (goesOn || id.equals(C)));
+    assertThat(goesOn ? stateAtLeast(C) : stateVia(A)).contains(goesOn ? "later" : "before");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a board's latest era goes on, whatever the lost servers have confirmed since",
+      withExceptions = AssertionError.class)
+  void underOneDirectoryNoBoardServesWithoutAnEditThatLostServersHaveConfirmedSince() {
+    beginUnchecked(FleetLayout.of(6));
+    fleet.createBoard("north", D, E, F);
+    confirm("before", D);
+    fleet.runFor(NOTICED);
+    fleet.network().partition(List.of(D, E));
+    fleet.runFor(NOTICED);
+    order(new Command.AcceptLoss(List.of(D, E), "north", true), A);
+    fleet.runFor(NOTICED);
+    Answer later = add("old side", D);
+
+    heal();
+
+    Answer read = ask(new Request.Read("north", OptionalLong.empty()), F);
+    if (later instanceof Answer.Confirmed && read instanceof Answer.Found) {
+      assertThat(stateVia(F)).contains("old side");
+    }
   }
 
   @Test

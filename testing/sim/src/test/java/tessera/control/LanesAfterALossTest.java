@@ -109,7 +109,7 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneLaneFromBeforeAnAdoptionFencesItsWholeServer(boolean isFirstLane) {
+  void oneLaneFromBeforeAnAdoptionFencesItsWholeServerAndNoOther(boolean isFirstLane) {
     strayC();
     int lane = isFirstLane ? 0 : laneOfNorth;
     var unadopted = fleet.server(C).folder().disk(lane).image();
@@ -119,6 +119,7 @@ final class LanesAfterALossTest extends TwoDirectoriesScenario {
     fleet.restart(C);
     fleet.runFor(AGES);
 
+    allBut(C).forEach(via -> assertThat(stateVia(via)).contains("working"));
     assertThat(add("refused", C)).asString().contains("C is fenced");
     assertThat(lanesOf(C)).allMatch(it -> it.metrics().value("fenced") == 1);
     assertThat(status(A).unadopted()).map(Report.Foreigner::name).containsExactly(C);

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,13 +15,19 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntBinaryOperator;
 import tessera.api.Answer;
+import tessera.api.BackupRequest;
 import tessera.api.Reply;
 import tessera.api.Request;
+import tessera.backup.BackupArchive;
+import tessera.backup.ClusterClient;
+import tessera.backup.Restore;
 import tessera.base.Address;
 import tessera.base.ServerId;
 import tessera.berthplan.BerthPlanApp;
+import tessera.control.BackupOfFleet;
 import tessera.control.fleet.FleetSettings;
 import tessera.group.GroupNode;
 import tessera.group.api.GroupSettings;
@@ -225,6 +232,31 @@ final class Machines {
       node.service().submit(request, 5_000, replies::add);
       await("the answer comes", () -> !replies.isEmpty());
       return replies.get(0).answer();
+    }
+
+    BackupArchive backUp() {
+      List<BackupArchive> taken = BackupOfFleet.begin(this::insist);
+      await("the backup ends", () -> !taken.isEmpty());
+      return taken.get(0);
+    }
+
+    void restore(BackupArchive archive) {
+      var done = new ArrayList<Restore.Summary>();
+      new Restore(this::insist, archive, 1, OptionalLong.empty(), 2, done::add).start();
+      await("the restore ends", () -> !done.isEmpty());
+    }
+
+    private void insist(BackupRequest request, Consumer<Answer> done) {
+      Consumer<Reply> onReply =
+          reply -> {
+            if (ClusterClient.isWorthRetrying(reply.answer())) {
+              insist(request, done);
+            } else {
+              done.accept(reply.answer());
+            }
+          };
+      world.after(
+          Duration.ofMillis(20).toNanos(), () -> node.service().submit(request, 5_000, onReply));
     }
 
     Answer init() {

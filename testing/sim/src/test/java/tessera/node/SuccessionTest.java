@@ -7,15 +7,19 @@ import static tessera.api.Request.FoundCluster.Step.END_RESTORE;
 import static tessera.node.Machines.name;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Answer;
 import tessera.api.BackupRequest;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
 import tessera.api.Command;
 import tessera.api.Report;
 import tessera.api.Request;
+import tessera.backup.BackupArchive;
 import tessera.base.Address;
 import tessera.base.ClusterId;
 
@@ -166,6 +170,37 @@ final class SuccessionTest {
     machines.runSeconds(20);
 
     assertFenced(OLD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "label", "deletion", "retention"})
+  void soDoesAnyOtherChangeButNotTheRestoresOwnRetention(String change) {
+    machines.get(4).book("north", "old");
+    BackupArchive archive = machines.get(1).backUp();
+    OLD.forEach(number -> machines.get(number).kill());
+    NEW.forEach(number -> machines.startNamesake(NEW, number, number));
+    Machines.Machine first = machines.get(11);
+    first.ask(new Request.FoundCluster(BEGIN_RESTORE, ClusterId.lineageOf(source)));
+    first.ask(new BackupRequest.Succeed(source, false, ADDRESSES));
+    machines.awaitReady(11, 12, 13);
+    first.restore(archive);
+    assertThat(first.ask(new BackupRequest.Retain("north", 30)))
+        .isInstanceOf(Report.Retention.class);
+    first.ask(new Request.FoundCluster(END_RESTORE, 0));
+    machines.runSeconds(2);
+    Request request =
+        switch (change) {
+          case "label" -> new CatalogRequest.Relabel("north", Map.of("port", "Oslo"), List.of());
+          case "deletion" -> new CatalogRequest.SetDeleted("north", true, false);
+          default -> new Request.Retention("north", change.equals("retention") ? 90 : 0);
+        };
+    assertThat(first.ask(request)).isInstanceOfAny(CatalogAnswer.Marks.class, Report.class);
+    first.kill();
+
+    machines.restart(1, 2, 3, 4, 5, 6);
+    machines.runSeconds(20);
+
+    assertThat(OLD).allMatch(it -> machines.get(it).isFenced() != change.equals("nothing"));
   }
 
   @Test
