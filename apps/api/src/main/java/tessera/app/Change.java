@@ -30,6 +30,20 @@ public interface Change {
   /** Takes one board's operations of a move, and returns the harm by each item's title. */
   Map<String, Harm> harmTo(byte[] moveOpsJson, boolean isOwn);
 
+  /** Judges one board's moves in the light of its other edits. */
+  interface Trail {
+    /** Takes some of the board's edits in their order, before any move is judged. */
+    void add(long seq, byte[] opsJson);
+
+    /** Works like {@link Change#harmTo}, for a move that is not its own. */
+    Map<String, Harm> harmTo(long seq, byte[] moveOpsJson);
+  }
+
+  /** Returns a new trail, unless the moves alone tell which items they have taken. */
+  default Optional<Trail> trail() {
+    return Optional.empty();
+  }
+
   /**
    * Returns whether the merge has found items by places or names, which edits may have passed on.
    */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tessera.app.Change;
 
 /** A prepared change of a plan. Berths and cranes are known by their titles, such as crane 'C1'. */
@@ -94,16 +95,44 @@ final class PlanChange implements Change {
 
   @Override
   public Map<String, Harm> harmTo(byte[] moveOpsJson, boolean isOwn) {
+    return harmTo(moveOpsJson, isOwn, new ShipTrail(Map.of()), 0);
+  }
+
+  @Override
+  public Optional<Trail> trail() {
+    if (arriving.values().stream().allMatch(call -> call.vessel().length() == 0)) {
+      return Optional.empty();
+    }
+    var ships = new ShipTrail(arriving);
+    return Optional.of(
+        new Trail() {
+          @Override
+          public void add(long seq, byte[] opsJson) {
+            ships.add(seq, Parser.ops(opsJson));
+          }
+
+          @Override
+          public Map<String, Harm> harmTo(long seq, byte[] moveOpsJson) {
+            return PlanChange.this.harmTo(moveOpsJson, false, ships, seq);
+          }
+        });
+  }
+
+  private Map<String, Harm> harmTo(byte[] moveOpsJson, boolean isOwn, ShipTrail ships, long seq) {
     var tally = new Tally(isOwn);
     for (Op op : Parser.ops(moveOpsJson)) {
       if (op instanceof Op.Book book) {
         tally.addCall(book.id(), true);
+        tally.addArriving(ships.shipUnder(seq, book.id()), true);
         Call renamed = leavingStays.get(new Stay(book.call().vessel(), book.call().start()));
         if (renamed != null && !isOwn) {
           tally.add(renamed.title(), true, false);
         }
       } else if (op instanceof Op.Cancel cancel) {
-        tally.addCall(cancel.id(), false);
+        if (!ships.wasStranger(seq, cancel.id())) {
+          tally.addCall(cancel.id(), false);
+        }
+        tally.addArriving(ships.shipUnder(seq, cancel.id()), false);
       } else if (op instanceof Op.Amend amend && amend.set().vessel() != null) {
         tally.addCall(amend.id(), true);
         tally.addCall(amend.id(), false);
@@ -125,8 +154,14 @@ final class PlanChange implements Change {
     }
 
     void addCall(Utf8Text id, boolean isBrought) {
-      Optional.ofNullable(arriving.get(id)).ifPresent(call -> add(call.title(), isBrought, true));
+      addArriving(arriving.get(id), isBrought);
       Optional.ofNullable(leaving.get(id)).ifPresent(call -> add(call.title(), isBrought, false));
+    }
+
+    void addArriving(@Nullable Call call, boolean isBrought) {
+      if (call != null) {
+        add(call.title(), isBrought, true);
+      }
     }
 
     void addPiece(String title, boolean isBrought) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -126,6 +127,34 @@ final class PlanMergeTest {
         .containsValue(Change.Harm.LOSES);
     assertThat(old.harmTo(bytes("[{'op':'equip','removeCranes':['C1']}]"), false))
         .containsEntry("crane 'C1'", Change.Harm.DOUBLES);
+  }
+
+  @Test
+  void aShipIsFollowedToANewIdAndIsNotTakenForAnEarlierOneOfItsId() {
+    String ship = "{'op':'book','call':{'id':'%s','vessel':'%s','berth':'1','start':%d,'end':%d}}";
+    String cancel = "{'op':'cancel','id':'%s'}";
+    String aurora = ship.formatted("x", "Aurora", 0, 5);
+    String x = cancel.formatted("x");
+    String y = cancel.formatted("y");
+
+    assertThat(harmOfMove(aurora, 3, aurora, x + "," + ship.formatted("y", "Aurora", 50, 55), y))
+        .containsExactly(Change.Harm.DOUBLES);
+    assertThat(harmOfMove(aurora, 4, aurora, x, ship.formatted("y", "AURORA", 1, 6), y))
+        .containsExactly(Change.Harm.DOUBLES);
+    assertThat(harmOfMove(aurora, 2, ship.formatted("x", "MSC Aurora", 0, 5), x))
+        .containsExactly(Change.Harm.DOUBLES);
+    assertThat(harmOfMove(aurora, 2, ship.formatted("y", "Aurora", 700, 705), y)).isEmpty();
+    assertThat(harmOfMove(aurora, 2, ship.formatted("x", "Borealis", 0, 5), x, aurora, x))
+        .isEmpty();
+  }
+
+  private Collection<Change.Harm> harmOfMove(String booking, int moveSeq, String... history) {
+    Change change = app.overwrite(quay().toJson(), edit(quay(), booking).toJson(), STEP_BYTES);
+    Change.Trail trail = change.trail().orElseThrow();
+    for (int i = 0; i < history.length; i++) {
+      trail.add(i + 1, bytes("[" + history[i] + "]"));
+    }
+    return trail.harmTo(moveSeq, bytes("[" + history[moveSeq - 1] + "]")).values();
   }
 
   @Test

@@ -16,13 +16,20 @@ import tessera.app.ConflictException;
 final class DocumentMerge {
   private final FixedPlaces places;
   private final List<String> tokens = new ArrayList<>();
+  private final Identities inFrom;
+  private final Identities inTo;
+  private final Identities inPresent;
 
-  DocumentMerge(FixedPlaces places) {
+  private DocumentMerge(FixedPlaces places, Value from, Value to, Value present) {
     this.places = places;
+    this.inFrom = new Identities(from);
+    this.inTo = new Identities(to);
+    this.inPresent = new Identities(present);
   }
 
-  Value of(Value from, Value to, Value present) {
-    Value merged = requireNonNull(merge(from, to, present));
+  static Value of(FixedPlaces places, Value from, Value to, Value present) {
+    var merge = new DocumentMerge(places, from, to, present);
+    Value merged = requireNonNull(merge.merge(from, to, present));
     if (merged.size() > Document.MAX_SIZE) {
       throw new ConflictException("the document would be too large");
     }
@@ -58,6 +65,9 @@ final class DocumentMerge {
   private Container mergeMembers(Container from, Container to, Container present) {
     if (!tokens.isEmpty()) {
       places.assumeUnreplaced(tokens);
+      if (isAnother(from, inPresent, present) || isAnother(from, inTo, to)) {
+        throw conflict("exchanged for another object, or changed,");
+      }
     }
     var names = new TreeSet<String>();
     from.forEachChild((name, unused) -> names.add(name));
@@ -70,6 +80,11 @@ final class DocumentMerge {
       }
     }
     return result;
+  }
+
+  /** A diff exchanges two objects member by member, so no edit need have written either whole. */
+  private boolean isAnother(Container from, Identities side, Container later) {
+    return inFrom.hasLeft(from, side, later) || side.hasLeft(later, inFrom, from);
   }
 
   private Container mergeElements(List<Value> from, List<Value> to, List<Value> present) {

@@ -57,7 +57,7 @@ public final class JsonApp implements MergingApp, SearchingApp {
   public Change merge(byte[] fromJson, byte[] toJson, byte[] presentJson, int maxStepBytes) {
     Value present = rootOf(presentJson);
     var places = new FixedPlaces();
-    Value merged = new DocumentMerge(places).of(rootOf(fromJson), rootOf(toJson), present);
+    Value merged = DocumentMerge.of(places, rootOf(fromJson), rootOf(toJson), present);
     DocumentDiff diff = DocumentDiff.strict(present, merged, maxStepBytes);
     return new DocumentChange(diff.steps(), diff.isGuarded(), places);
   }

@@ -172,6 +172,26 @@ final class DocumentMergeTest {
   }
 
   @Test
+  void aChangeLandsOnNoObjectThatADiffHasPutUnderItsKey() {
+    String quay = "{'b1':{'vessel':'%s','cleared':%s},'b2':{'vessel':'%s','cleared':true}}";
+    byte[] from = bytes(quay.formatted("Borealis", true, "Aurora"));
+    byte[] uncleared = bytes(quay.formatted("Borealis", false, "Aurora"));
+
+    for (byte[] shifted :
+        List.of(
+            bytes(quay.formatted("Aurora", true, "Borealis")),
+            bytes(quay.formatted("Carina", true, "Borealis")),
+            bytes(quay.formatted("Aurora", true, "Carina")))) {
+      assertThatThrownBy(() -> app.merge(from, uncleared, shifted, STEP_BYTES))
+          .hasMessageStartingWith("\"/b1\" has been exchanged");
+      assertThatThrownBy(() -> app.merge(from, shifted, uncleared, STEP_BYTES))
+          .hasMessageStartingWith("\"/b1\" has been exchanged");
+    }
+    byte[] renamed = bytes(quay.formatted("MS Borealis", true, "Aurora"));
+    assertThat(app.merge(from, uncleared, renamed, STEP_BYTES).steps()).hasSize(1);
+  }
+
+  @Test
   void anElementIsNotAppendedTwice() {
     assertThatThrownBy(
             () -> app.merge(bytes("['a']"), bytes("['a','b']"), bytes("['a','b']"), STEP_BYTES))

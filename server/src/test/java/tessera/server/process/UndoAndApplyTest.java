@@ -1,5 +1,7 @@
 package tessera.server.process;
 
+import tessera.testing.BrokenPromise;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,9 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.server.testing.Http;
-import tessera.testing.BrokenPromise;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that change a board by a preview, beside a colleague who edits it too. */
@@ -85,9 +85,6 @@ final class UndoAndApplyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an apply cannot tell an old file's cancellation from one that was meant",
-      withExceptions = BrokenPromise.class)
   void anOldFileOnACopyLosesNoMovedShipWithoutAWarning() throws Exception {
     quays("old-from", "old-to");
     edit("old-from", book("a", 0));
@@ -95,7 +92,36 @@ final class UndoAndApplyTest {
     assertThat(move("a", 0, "old-from", "old-to")).isTrue();
     command("copy", "old-to", "old-trial", "--yes");
 
-    String said = command("put", "old-trial", file, "--yes") + command("apply", "old-trial");
+    assertThatThrownBy(() -> command("put", "old-trial", file, "--yes"))
+        .hasMessageContainingAll("Ship a", "from old-from to old-to", "no board", "--force");
+    assertThat(callsOn("old-trial")).containsExactly("a");
+  }
+
+  @Test
+  void aShipThatGotAnotherIdBeforeItLeftIsNotBookedAgainWithoutAWarning() throws Exception {
+    quays("id-from", "id-to");
+    edit("id-from", book("a", 0));
+    String file = export("id-from");
+    edit("id-from", "{'op':'cancel','id':'a'}," + book("a", 0).replace("'a'", "'b'"));
+    assertThat(move("b", 0, "id-from", "id-to")).isTrue();
+
+    assertThatThrownBy(() -> command("put", "id-from", file, "--yes"))
+        .hasMessageContainingAll("Ship a", "two boards", "--force");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a ship is followed only through the last 10,000 edits",
+      withExceptions = BrokenPromise.class)
+  void aShipThatGotAnotherIdLongAgoIsNotBookedAgainWithoutAWarning() throws Exception {
+    quays("long-from", "long-to");
+    edit("long-from", book("a", 0));
+    String file = export("long-from");
+    edit("long-from", "{'op':'cancel','id':'a'}," + book("a", 0).replace("'a'", "'b'"));
+    assertThat(move("b", 0, "long-from", "long-to")).isTrue();
+    IntStream.range(0, 10_001).parallel().forEach(unused -> edit("long-from", "{'op':'equip'}"));
+
+    String said = command("put", "long-from", file);
 
     BrokenPromise.require(said.contains("--force"), "half a move needs --force", said);
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a copy's labels say of it.
@@ -21,17 +22,23 @@ record CopyOrigin(String board, long seq, long appliedSeq) {
   private static final int CLIENT_CHARS = 32;
 
   static CopyOrigin of(String copy, Map<String, String> labels) {
-    Matcher source = SOURCE.matcher(labels.getOrDefault("copiedFrom", ""));
+    CopyOrigin source = ifAny(labels);
     String applied = labels.get("appliedUpTo");
-    if (!source.matches()) {
+    if (source == null) {
       throw Errand.notPossible(copy + " has no label copiedFrom, as `tessera board copy` gives");
     } else if (applied != null && !applied.matches("[0-9]{1,18}")) {
       throw Errand.notPossible("the label appliedUpTo of " + copy + " is no seq");
     }
     return new CopyOrigin(
-        source.group(1),
-        Long.parseLong(source.group(2)),
-        applied == null ? NEVER : Long.parseLong(applied));
+        source.board(), source.seq(), applied == null ? NEVER : Long.parseLong(applied));
+  }
+
+  /** Returns where a board was copied from, whether or not it has been applied. */
+  static @Nullable CopyOrigin ifAny(Map<String, String> labels) {
+    Matcher source = SOURCE.matcher(labels.getOrDefault("copiedFrom", ""));
+    return source.matches()
+        ? new CopyOrigin(source.group(1), Long.parseLong(source.group(2)), NEVER)
+        : null;
   }
 
   /**

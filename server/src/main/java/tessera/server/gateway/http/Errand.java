@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,14 +84,28 @@ final class Errand {
   /** Like {@link #ask}, but goes on in another way if the history no longer has the answer. */
   <T extends Answer> void askUnlessGone(
       Request request, Class<T> expected, Consumer<T> then, Runnable ifGone) {
+    askUnless(it -> it.reason() == Answer.Invalid.Reason.GONE, request, expected, then, ifGone);
+  }
+
+  /** Like {@link #ask}, but goes on in another way if no later try would be answered either. */
+  <T extends Answer> void askUnlessInvalid(
+      Request request, Class<T> expected, Consumer<T> then, Runnable ifInvalid) {
+    askUnless(it -> true, request, expected, then, ifInvalid);
+  }
+
+  private <T extends Answer> void askUnless(
+      Predicate<Answer.Invalid> isExcused,
+      Request request,
+      Class<T> expected,
+      Consumer<T> then,
+      Runnable otherwise) {
     ask(
         request,
         expected,
         then,
         reply -> {
-          if (reply.answer() instanceof Answer.Invalid it
-              && it.reason() == Answer.Invalid.Reason.GONE) {
-            ifGone.run();
+          if (reply.answer() instanceof Answer.Invalid it && isExcused.test(it)) {
+            otherwise.run();
           } else {
             fail(reply);
           }

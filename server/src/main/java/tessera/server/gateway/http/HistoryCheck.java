@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,11 @@ import tessera.app.Change;
  */
 final class HistoryCheck {
   private static final int MAX_WARNINGS = 1_000;
+
+  /** A trail needs every edit and not just the moves, so it covers only the latest. */
+  private static final int TRAIL_EDITS = 10_000;
+
+  private static final int TRAIL_BYTES = 8 << 20;
 
   /**
    * A board's edits after one {@code seq}, up to another.
@@ -36,6 +42,8 @@ final class HistoryCheck {
   private final Change change;
   private final List<String> warnings = new ArrayList<>();
   private boolean isCharged;
+  private long readBytes;
+  private BooleanSupplier hasReadEnough = () -> false;
 
   /** A revert is an edit, so a slow attempt must not make it invalid. */
   private boolean refusesIfLate;
@@ -65,29 +73,88 @@ final class HistoryCheck {
     var moves = new Moves(span);
     if (!change.mayHalveMoves()) {
       then.run();
-    } else if (span.isOwn() || span.after() <= 0) {
+    } else if (span.isOwn()) {
       findMoves(moves, false, then);
     } else {
-      addEarlierMoves(moves, () -> findMoves(moves, false, then));
+      Runnable within = () -> findMoves(moves, false, then);
+      // A ship that left before the change began may be in it too, as from an old file on a copy.
+      follow(
+          moves,
+          () ->
+              walkLatest(
+                  span.board(),
+                  span.after(),
+                  PastRequest.Filter.MAX_EXAMINED,
+                  true,
+                  moves::add,
+                  within));
     }
   }
 
-  /** A ship that left before the change began may be in it too, as from an old file on a copy. */
-  private void addEarlierMoves(Moves moves, Runnable then) {
-    String board = moves.span.board();
-    long last = moves.span.after();
-    long after = Math.max(PastRequest.OPEN, last - PastRequest.Filter.MAX_EXAMINED);
+  /**
+   * Warns a change of a copy of what moves had brought to its source. Once the copy is applied,
+   * nothing shows that a ship was only missing from an old file.
+   */
+  void findArrivalsIn(String source, long last, Runnable then) {
+    var moves = new Moves(Span.of(source, PastRequest.OPEN, last));
+    moves.ignored = Change.Harm.DOUBLES; // The apply finds those.
+    walkLatest(
+        source,
+        change.mayHalveMoves() ? last : 0,
+        PastRequest.Filter.MAX_EXAMINED,
+        true,
+        moves::add,
+        () -> {
+          moves.report(false);
+          then.run();
+        });
+  }
+
+  private void follow(Moves moves, Runnable then) {
+    Change.Trail trail = change.trail().orElse(null);
+    if (trail == null) {
+      then.run();
+      return;
+    }
+    moves.trail = trail;
+    long endBytes = readBytes + TRAIL_BYTES;
+    hasReadEnough = () -> readBytes > endBytes;
+    walkLatest(
+        moves.span.board(),
+        moves.span.last(),
+        TRAIL_EDITS,
+        false,
+        edit -> trail.add(edit.seq(), edit.opsJson()),
+        () -> {
+          hasReadEnough = () -> false;
+          then.run();
+        });
+  }
+
+  /** Visits so many edits up to a {@code seq}, or as many of them as can be read. */
+  private void walkLatest(
+      String board,
+      long last,
+      int count,
+      boolean isMovesOnly,
+      Consumer<Event.Edit> visit,
+      Runnable then) {
+    if (last <= 0) {
+      then.run();
+      return;
+    }
+    long after = Math.max(PastRequest.OPEN, last - count);
     var isUnread = new boolean[1];
     walk(
         Span.of(board, after, last),
-        true,
-        moves::add,
+        isMovesOnly,
+        visit,
         why -> isUnread[0] = after != PastRequest.OPEN,
         () ->
             walk(
                 Span.of(board, isUnread[0] ? PastRequest.OPEN : last, last),
-                true,
-                moves::add,
+                isMovesOnly,
+                visit,
                 why -> {},
                 then));
   }
@@ -134,7 +201,7 @@ final class HistoryCheck {
       Consumer<Event.Edit> visit,
       Consumer<String> onUnread,
       Runnable then) {
-    if (span.after() >= span.last()) {
+    if (span.after() >= span.last() || hasReadEnough.getAsBoolean()) {
       then.run();
       return;
     } else if (errand.isHalfSpent()) {
@@ -168,6 +235,7 @@ final class HistoryCheck {
         page -> {
           List<Event.Edit> edits =
               page.events().stream().filter(it -> it.seq() <= span.last()).toList();
+          readBytes += edits.stream().mapToLong(it -> it.opsJson().length).sum();
           long next = page.next() == Answer.Edits.END ? span.last() : page.next();
           var rest = new Span(span.board(), next, span.last(), span.isOwn(), span.counts());
           errand.compute(
@@ -197,6 +265,8 @@ final class HistoryCheck {
     private final Map<String, String> harms = new LinkedHashMap<>();
     private Event.@Nullable Edit first;
     private boolean hasMore;
+    Change.@Nullable Trail trail;
+    Change.Harm ignored = Change.Harm.NONE;
 
     Moves(Span span) {
       this.span = span;
@@ -206,12 +276,15 @@ final class HistoryCheck {
       if (first == null) {
         first = move;
       }
-      change
-          .harmTo(move.opsJson(), span.isOwn())
+      (trail == null
+              ? change.harmTo(move.opsJson(), span.isOwn())
+              : trail.harmTo(move.seq(), move.opsJson()))
           .forEach(
               (item, harm) -> {
                 harms.remove(item);
-                if (move.seq() <= span.after() && harm != Change.Harm.DOUBLES) {
+                if (harm == ignored) {
+                  return;
+                } else if (move.seq() <= span.after() && harm != Change.Harm.DOUBLES) {
                   return; // The user has seen what such a move brought, and means to cancel it.
                 }
                 if (harm != Change.Harm.NONE && harms.size() < MAX_WARNINGS) {

@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BoardFacts;
+import tessera.api.CatalogAnswer;
+import tessera.api.CatalogRequest;
 import tessera.api.Event;
 import tessera.api.PastRequest;
 import tessera.api.Request;
@@ -28,6 +30,9 @@ import tessera.server.gateway.json.PreviewRequest;
 final class PreviewRoute {
   /** A move's parts have their own boards' times, which are this close unless a clock is wrong. */
   private static final long MOVE_SPAN_MILLIS = 600_000;
+
+  /** Labels can name each other in a circle. */
+  private static final int MAX_SOURCES = 4;
 
   private record Part(String board, long seq, List<byte[]> steps, boolean isGuarded) {}
 
@@ -83,9 +88,35 @@ final class PreviewRoute {
                             check.findMovesInRevert(board, toSeq, present.seq(), end);
                           } else {
                             // A file does not say how old it is.
-                            check.findMoves(Span.of(board, PastRequest.OPEN, present.seq()), end);
+                            check.findMoves(
+                                Span.of(board, PastRequest.OPEN, present.seq()),
+                                () -> checkSources(board, check, MAX_SOURCES, end));
                           }
                         })));
+  }
+
+  /** A copy shares the past of the board that it was made from, which may be a copy too. */
+  private void checkSources(String board, HistoryCheck check, int left, Runnable then) {
+    errand.askUnlessInvalid(
+        new CatalogRequest.ReadMarks(board),
+        CatalogAnswer.Marks.class,
+        found -> {
+          CopyOrigin origin = CopyOrigin.ifAny(found.marks().labels());
+          if (origin == null || left == 0 || !bearer.rights().mayRead(origin.board())) {
+            then.run();
+            return;
+          }
+          errand.askUnlessInvalid(
+              new CatalogRequest.ReadMarks(origin.board()),
+              CatalogAnswer.Marks.class,
+              exists ->
+                  check.findArrivalsIn(
+                      origin.board(),
+                      origin.seq(),
+                      () -> checkSources(origin.board(), check, left - 1, then)),
+              then);
+        },
+        then);
   }
 
   private void copy(Side source) {
