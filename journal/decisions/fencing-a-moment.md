@@ -18,7 +18,7 @@
 
 - A read as of a time after the board's last message takes one synced round. Readers share it, and all earlier moments are then free.
 - Such a read is refused while a majority of the board's disks is full, or their clocks have not reached the moment.
-- A board that has neither its last edit nor that edit's time, as after a restore without history, is not fenced. Only its own time dates its state, so a fence would turn the answer into 410.
+- A board that has neither its last edit nor that edit's time, other than through [a restore](../bugs/state-as-of-a-time-after-a-restore.md), is not fenced. Only its own time dates its state, so a fence would turn the answer into 410.
 - If the board's time is set back, later edits may still precede the moment. They have `timeUncertain`.
 
 ## What is left

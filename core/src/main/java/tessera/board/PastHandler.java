@@ -1,5 +1,6 @@
 package tessera.board;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.OptionalLong;
@@ -110,17 +111,38 @@ record PastHandler(Board board, ReadHandler reads, BoardResources resources) {
               "that time is in the future: it is now " + nowMillis + " in Unix milliseconds"));
       return;
     }
+    long restoreMillis = board.machine().restoreMillis();
     Runnable find =
-        () -> search(request, past -> past.asOf(request.millis(), unchangedSinceMillis()), answer);
-    if (board.editHistory().lacksTimeOfLastEdit(board.seq())) {
-      find.run(); // Only the board's time dates its state, and a fence would make that later.
+        () ->
+            search(
+                request,
+                past -> past.asOf(request.millis(), unchangedSinceMillis(), restoreMillis),
+                answer);
+    if (board.editHistory().lacksTimeOfLastEdit(board.seq()) && !isAsRestored()) {
+      // Only the board's time dates its state, and a fence would make that later.
+      long leadMillis = Math.max(0, request.millis() + 1 - nowMillis);
+      if (leadMillis > 0) {
+        resources
+            .clock()
+            .timer(() -> serve(request, answer))
+            .setAfter(MILLISECONDS.toNanos(leadMillis));
+      } else {
+        find.run();
+      }
     } else {
       board.queries().timeFence().pass(request.millis(), answer, find);
     }
   }
 
+  private boolean isAsRestored() {
+    return board.machine().restoreMillis() != 0 && board.editHistory().isAsRestored();
+  }
+
   private long unchangedSinceMillis() {
-    return Math.max(board.machine().content().timeMillis(), board.machine().restoreMillis());
+    long restoreMillis = board.machine().restoreMillis();
+    return isAsRestored()
+        ? restoreMillis
+        : Math.max(board.machine().content().timeMillis(), restoreMillis);
   }
 
   private void search(PastRequest request, Consumer<PastState> start, Consumer<Answer> answer) {

@@ -100,6 +100,11 @@ public final class BaseSchedule {
     return lastMillis;
   }
 
+  /** Whether no edit has been applied since the board was made, restored or upgraded. */
+  boolean isUnbegun() {
+    return steadyAfter == NOT_BEGUN;
+  }
+
   long steadyAfter() {
     return steadyAfter == NOT_BEGUN ? Long.MAX_VALUE : steadyAfter;
   }

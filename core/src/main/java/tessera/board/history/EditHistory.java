@@ -595,6 +595,11 @@ public final class EditHistory {
     return last > 0 && beginsAfter(last) && schedule.lastMillis() == 0;
   }
 
+  /** Returns whether a board that has been restored has had no edit since. */
+  public boolean isAsRestored() {
+    return schedule.isUnbegun();
+  }
+
   /** Returns whether no edit up to this ordinal is kept or awaited. */
   public boolean beginsAfter(long ordinal) {
     return ordinal < stream.first();

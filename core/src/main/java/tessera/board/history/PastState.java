@@ -166,15 +166,17 @@ public final class PastState {
    * date. A board's time can be set back, so only the index of its steady part is of use.
    *
    * @param unchangedSinceMillis a time after which the board has surely not changed, or 0
+   * @param restoreMillis when the board was restored, or 0
    */
-  public void asOf(long millis, long unchangedSinceMillis) {
+  public void asOf(long millis, long unchangedSinceMillis, long restoreMillis) {
     long last = last();
     if (isUpTo(history.schedule().lastMillis(), millis)) {
       atSeq(jumps.seqOf(last));
     } else if (history.beginsAfter(last) && isUpTo(unchangedSinceMillis, millis)) {
       atSeq(board.seq());
     } else {
-      scan.boundAbove(millis, last, bound -> lastUpTo(millis, bound));
+      scan.boundAbove(
+          millis, last, bound -> lastUpTo(millis, bound, isUpTo(restoreMillis, millis)));
     }
   }
 
@@ -182,7 +184,7 @@ public final class PastState {
     return editMillis != 0 && editMillis <= millis;
   }
 
-  private void lastUpTo(long millis, long bound) {
+  private void lastUpTo(long millis, long bound, boolean isAfterRestore) {
     long after = history.stream().heldAfter(bound);
     LongConsumer lacking = ordinal -> scan.finishLacking(ordinal, goneAt(millis));
     scan.lastOf(
@@ -194,6 +196,8 @@ public final class PastState {
             atSeq(jumps.seqOf(found.ordinal()));
           } else if (after == 0) {
             atSeq(seqBefore(1));
+          } else if (isAfterRestore && after == history.schedule().unbasedThrough()) {
+            atSeq(seqBefore(after + 1)); // The first edit since the restore is later.
           } else if (after == bound) {
             lacking.accept(after);
           } else {

@@ -89,6 +89,24 @@ final class RestoredHistoryTest {
     assertThat(ask(asOfNow)).hasFieldOrPropertyWithValue("hash", past.get(EDITS - 1).hash());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withoutAnyHistoryAStateAsOfATimeStaysAsItWasRead(boolean keepsSeqs) {
+    restore(backUp(UnaryOperator.identity()).withoutHistory(), keepsSeqs);
+    fleet.runFor(Duration.ofSeconds(1));
+    var earlier = new PastRequest.AsOf("north", fleet.server(A).wallMillis());
+    var ahead = new PastRequest.AsOf("north", fleet.server(A).wallMillis() + 1_500);
+    var restored = past.get(EDITS - 1).hash();
+
+    assertThat(ask(ahead)).hasFieldOrPropertyWithValue("hash", restored);
+    assertThat(ask(earlier)).hasFieldOrPropertyWithValue("hash", restored);
+    editAsNewClient("first");
+    assertThat(ask(ahead)).hasFieldOrPropertyWithValue("hash", restored);
+    fleet.runFor(Duration.ofMinutes(1));
+    fleet.restart(A, B, C);
+    assertThat(ask(earlier)).hasFieldOrPropertyWithValue("hash", restored);
+  }
+
   @Test
   void editsThatHadExpiredOrWereLostAreNotPassedOverInSilence() {
     var gone = new Answer.Invalid(Answer.Invalid.Reason.GONE, "");
