@@ -18,7 +18,7 @@ The time until a purge is running time, counted on a majority of the replicas, a
 
 ## What went wrong on the way
 
-- **A move that touched a deleted board was first answered "not found" without a record.** The checker `TrueDeletions` found runs in which another board already held its part. Now the deleted board records an abort, and the answer is 404 only if nothing was held. A move over three boards may therefore be `aborted` once before it is 404.
+- **A move that touched a deleted board was first answered "not found" without a record.** The checker `TrueDeletions` found runs in which another board already held its part. The answer is now 404 [only if nothing was held](a-moves-real-reason.md).
 - **A read with `atLeast` on a deleted board could wait for a move in doubt,** and answered `in_doubt`. The swarm found it. Such a read now takes only the barrier.
 - **A repeated `PUT` trusted the directory's note** if the board did not answer at once, and said "deleted" after an undeletion (seed 1137 of `FeedSwarmTest`). It now asks the board.
 

@@ -1,5 +1,6 @@
 package tessera.board;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import tessera.board.machine.BoardMessage;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.machine.BoardStateMachine;
 import tessera.board.machine.DedupTable;
+import tessera.board.machine.Obstacle;
 import tessera.board.multiboard.CommitParticipant;
 import tessera.group.api.EraAware;
 import tessera.group.api.Group;
@@ -310,13 +312,16 @@ final class BoardAccount {
    * Runs the action with room reserved for a part of a multi-board edit, or else refuses. That
    * cannot be tried, so a user's app is asked to drop the edits that it keeps, which may make room
    * for a resend.
+   *
+   * @param namesObstacle whether a full quota is answered with a vote
    */
   void withRoomToHold(
       BoardStateMachine current,
       byte[] opsJson,
       Consumer<Answer> answer,
       Consumer<Consumer<Answer>> action,
-      CommitParticipant participant) {
+      CommitParticipant participant,
+      boolean namesObstacle) {
     Reservation reservation = tryToReserve(current, opsJson, true, answer);
     if (reservation != null) {
       action.accept(reservation);
@@ -327,7 +332,11 @@ final class BoardAccount {
       nextRebaseNanos = clock.nanos() + REBASE_PAUSE_NANOS;
       participant.multicast(new BoardMessage.Rebase(), unused -> isTrying = false);
     }
-    answer.accept(refuseGrowth());
+    Answer refusal = refuseGrowth();
+    answer.accept(
+        namesObstacle && isOverQuota()
+            ? Obstacle.OVER_QUOTA.vote(current.content().name(), current.content().seq())
+            : refusal);
   }
 
   /** Even one small edit may have removed most of the state. */
@@ -439,8 +448,7 @@ final class BoardAccount {
   Answer refuseGrowth() {
     counters.overloads().increment();
     return isOverQuota()
-        ? BoardRefusals.overloaded(
-            "this board's quota is used up, so it may not grow; shrink or purge boards, or have the quota raised")
+        ? Obstacle.OVER_QUOTA.denial(requireNonNull(machine).content().name())
         : BoardRefusals.noRoomToGrow();
   }
 

@@ -123,6 +123,12 @@ public final class BoardResolver {
         : cached.route();
   }
 
+  /** Whether the mirror notes that the board is deleted. Only the board itself is sure. */
+  public boolean seemsDeleted(String name) {
+    BoardEntry board = mirror.directory().board(name);
+    return board != null && board.isNotedDeleted();
+  }
+
   private @Nullable Route listedRoute(String name) {
     BoardEntry board = mirror.directory().board(name);
     return board != null && board.founding() == null

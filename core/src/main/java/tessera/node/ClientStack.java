@@ -57,7 +57,7 @@ final class ClientStack {
     BoardResolver resolver = requests.resolver;
     ClusterInspector inspector = requests.inspector;
 
-    this.stepSender = new StepRouter(resolver, requests.directoryRequests, clock);
+    this.stepSender = new StepRouter(resolver, requests.directoryRequests, stack.links(), clock);
     var multiBoard =
         new MultiBoardRequestHandler(
             stack.self(), resolver, stepSender, new AppRegistry(boardStack.apps), heap, deadlines);

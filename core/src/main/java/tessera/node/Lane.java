@@ -387,6 +387,16 @@ public final class Lane {
     public int knownEraOf(String board) {
       return clients.stepSender.knownEraOf(board);
     }
+
+    @Override
+    public boolean seemsDeleted(String board) {
+      return clients.stepSender.seemsDeleted(board);
+    }
+
+    @Override
+    public long roundTripNanosTo(List<ServerId> servers) {
+      return clients.stepSender.roundTripNanosTo(servers);
+    }
   }
 
   private long unstableBytes() {

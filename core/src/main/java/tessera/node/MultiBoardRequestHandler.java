@@ -13,6 +13,7 @@ import tessera.api.ServerHeap;
 import tessera.base.Member;
 import tessera.board.machine.AppRegistry;
 import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.Obstacle;
 import tessera.board.multiboard.StepSender;
 import tessera.directory.BoardEntry;
 import tessera.discovery.BoardResolver;
@@ -30,7 +31,6 @@ final class MultiBoardRequestHandler {
   private final AppRegistry apps;
   private final TimeoutQueue deadlines;
   private final CutRoom cutRoom;
-  private final DeletedPartners deletedBoards;
   private long reads;
 
   MultiBoardRequestHandler(
@@ -41,7 +41,6 @@ final class MultiBoardRequestHandler {
       ServerHeap heap,
       TimeoutQueue deadlines) {
     this.cutRoom = new CutRoom(heap);
-    this.deletedBoards = new DeletedPartners(resolver);
     this.self = self;
     this.resolver = resolver;
 
@@ -61,29 +60,16 @@ final class MultiBoardRequestHandler {
     List<Request.Part> parts = List.of(byName);
     Request.Edit sorted = edit.withParts(parts);
     Consumer<Reply> answer = given -> onAnswered(sorted, given, deadlineNanos, reply);
-    String suspect = deletedBoards.suspectAmong(parts);
-    if (suspect == null) {
-      vet(sorted, parts.size() - 1, deadlineNanos, answer);
-    } else {
-      deletedBoards.check(
-          suspect,
-          deadlineNanos,
-          answer,
-          () -> vet(sorted, parts.size() - 1, deadlineNanos, answer));
-    }
+    vet(sorted, parts.size() - 1, deadlineNanos, answer);
   }
 
   private void onAnswered(
       Request.Edit edit, Reply given, long deadlineNanos, Consumer<Reply> reply) {
-    if (given.answer() instanceof Answer.Rejected no
-        && no.reason().equals(Answer.Rejected.ABORTED)) {
-      // This server sends the voters nothing, so it would never learn that one was deleted.
+    if (given.answer() instanceof Answer.Rejected no && Obstacle.mayBeOfPurged(no)) {
+      // This server sends the voters nothing, so it would never learn that one was purged.
       resolver.recheck(no.board());
     }
-    if (given.answer() instanceof Answer.Rejected no && deletedBoards.noteIn(no)) {
-      // The abort may be an earlier attempt's, and the board may be back since.
-      deletedBoards.check(no.board(), deadlineNanos, reply, () -> reply.accept(given));
-    } else if (mayHideOutcome(given.answer())) {
+    if (mayHideOutcome(given.answer())) {
       new OutcomeLookup(given, reply).ask(edit, 0, deadlineNanos);
     } else {
       reply.accept(given);

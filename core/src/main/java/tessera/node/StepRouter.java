@@ -1,13 +1,16 @@
 package tessera.node;
 
+import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.api.Eras;
 import tessera.api.MultiBoardStep;
+import tessera.base.ServerId;
 import tessera.board.machine.BoardRefusals;
 import tessera.board.multiboard.StepSender;
 import tessera.discovery.BoardResolver;
+import tessera.link.Links;
 import tessera.routing.Route;
 import tessera.runtime.Clock;
 
@@ -18,9 +21,12 @@ import tessera.runtime.Clock;
 final class StepRouter implements StepSender {
   private final BoardResolver resolver;
   private final DirectoryRequestHandler directoryRequests;
+  private final Links links;
   private final Clock clock;
 
-  StepRouter(BoardResolver resolver, DirectoryRequestHandler directoryRequests, Clock clock) {
+  StepRouter(
+      BoardResolver resolver, DirectoryRequestHandler directoryRequests, Links links, Clock clock) {
+    this.links = links;
     this.resolver = resolver;
     this.directoryRequests = directoryRequests;
     this.clock = clock;
@@ -50,6 +56,21 @@ final class StepRouter implements StepSender {
   public int knownEraOf(String board) {
     Route route = resolver.known(board);
     return route == null ? 0 : route.roster().era();
+  }
+
+  @Override
+  public boolean seemsDeleted(String board) {
+    return resolver.seemsDeleted(board);
+  }
+
+  @Override
+  public long roundTripNanosTo(List<ServerId> servers) {
+    return servers.stream()
+        .mapToLong(links::roundTripNanosTo)
+        .sorted()
+        .skip(servers.size() / 2)
+        .findFirst()
+        .orElse(0);
   }
 
   /**

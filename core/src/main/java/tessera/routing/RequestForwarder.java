@@ -19,6 +19,7 @@ import tessera.base.Counter;
 import tessera.base.Metrics;
 import tessera.base.ServerId;
 import tessera.board.machine.BoardRefusals;
+import tessera.board.machine.Obstacle;
 import tessera.group.api.Group;
 import tessera.group.api.GroupId;
 import tessera.runtime.Clock;
@@ -356,9 +357,9 @@ final class RequestForwarder {
       } else if (answer instanceof Answer.Unknown) {
         inDoubt = true;
         run();
-      } else if (inDoubt && BoardRefusals.isAbortedByDeletion(answer)) {
+      } else if (inDoubt && Obstacle.in(answer) != null) {
         // That answer promises that nothing is held, which the earlier attempt may yet do.
-        finish(new Answer.Unknown("a board of the edit is deleted: send it again"), null);
+        finish(new Answer.Unknown("an earlier request for its vote may yet be granted"), null);
       } else if (answer instanceof Answer.Refused refused) {
         onRefused(from, refused);
       } else if (answer instanceof Answer.Invalid invalid) {
@@ -455,7 +456,9 @@ final class RequestForwarder {
               || (request instanceof CatalogRequest catalog && !catalog.onlyReads())
               || (request instanceof Request.Retention retention && retention.isChange()))) {
         finish(new Answer.Unknown("the outcome is not known: ask again"), null);
-      } else if (inDoubt && request instanceof Request.Edit) {
+      } else if (inDoubt
+          && (request instanceof Request.Edit
+              || (request instanceof MultiBoardStep.Ask && BoardRefusals.saysOverloaded(answer)))) {
         finish(
             new Answer.Unknown(route.board() + " has not told the edit's outcome: send it again"),
             null);

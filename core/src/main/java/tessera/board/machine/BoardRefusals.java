@@ -5,6 +5,7 @@ import tessera.api.Answer;
 import tessera.api.Answer.Refused;
 import tessera.api.MultiBoardStep;
 import tessera.app.Rejection;
+import tessera.base.Formats;
 import tessera.group.api.Group;
 
 /** Builds the answers with which a replica refuses a request or aborts an edit. */
@@ -131,6 +132,10 @@ public final class BoardRefusals {
     return new Refused(Refused.Reason.OVERLOADED, why, LATER_MILLIS);
   }
 
+  public static boolean saysOverloaded(Answer given) {
+    return given instanceof Refused refused && refused.reason() == Refused.Reason.OVERLOADED;
+  }
+
   public static Answer inDoubt(String board) {
     return new Refused(
         Refused.Reason.IN_DOUBT,
@@ -144,19 +149,15 @@ public final class BoardRefusals {
     return new Answer.Rejected(board, 0, Answer.Rejected.ABORTED, why);
   }
 
-  /** A deleted board's vote, and the outcome of a move for which no other board held anything. */
-  public static Answer.Rejected abortedByDeletion(String board) {
+  /** A deleted board's vote before {@link Formats#NAMED_OBSTACLES}. Logs have these words. */
+  static Answer.Rejected oldVoteOfDeleted(String board) {
     return aborted(board, "board " + board + " was deleted");
   }
 
-  public static Answer.Rejected abortedByDeletionAfterHolds(String board) {
-    return aborted(board, "board " + board + " was deleted, and the others released their holds");
-  }
-
-  public static boolean isAbortedByDeletion(@Nullable Answer given) {
+  static boolean isOldVoteOfDeleted(@Nullable Answer given) {
     return given instanceof Answer.Rejected no
         && no.reason().equals(Answer.Rejected.ABORTED)
-        && no.equals(abortedByDeletion(no.board()));
+        && no.equals(oldVoteOfDeleted(no.board()));
   }
 
   /**

@@ -167,8 +167,8 @@ public final class DecisionTable {
   }
 
   private Answer voteOn(BoardMessage.Decide decide, long position) {
-    if (BoardRefusals.isAbortedByDeletion(decide.objection())) {
-      return requireNonNull(decide.objection()); // A move that held nothing can be called invalid.
+    if (BoardRefusals.isOldVoteOfDeleted(decide.objection())) {
+      return requireNonNull(decide.objection()); // Only an earlier release sends this.
     }
     return open.size() < TimestampQueue.MAX_OPEN
         ? timestampQueue.prepare(EditPart.of(decide, position), null, null)

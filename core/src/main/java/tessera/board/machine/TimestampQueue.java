@@ -17,6 +17,7 @@ import tessera.app.HoldAttempt;
 import tessera.app.Rejection;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.base.Formats;
 import tessera.base.MalformedException;
 import tessera.migration.OldSnapshots;
 
@@ -247,15 +248,8 @@ public final class TimestampQueue {
       return content.toAnswer(
           new Rejection(Rejection.HELD, "another attempt at this edit is under way"));
     }
-    if (isSealed) {
-      return BoardRefusals.aborted(content.name(), "board " + content.name() + " is being deleted");
-    }
-    if (isDeleted) {
-      // Unlike an edit of one board, a move must get a recorded outcome. Its votes are about to be
-      // released, and a copy that carries them could otherwise commit once the board is back.
-      return decider == null
-          ? BoardRefusals.abortedByDeletionAfterHolds(content.name())
-          : BoardRefusals.abortedByDeletion(content.name());
+    if (isSealed || isDeleted) {
+      return objectionOfDeleted(decider == null);
     }
     if (size() >= MAX_OPEN || openBytes + part.opsJson().length > MAX_OPEN_BYTES) {
       return BoardRefusals.aborted(content.name(), "too many multi-board edits are under way");
@@ -264,6 +258,26 @@ public final class TimestampQueue {
     return attempt instanceof Hold hold
         ? vote(new PreparedEdit(++clock, part, decider, eras, hold))
         : content.toAnswer((Rejection) attempt);
+  }
+
+  /**
+   * A decider must record an outcome. Its votes are about to be released, and a copy that carries
+   * them could otherwise commit once the board is back.
+   */
+  private Answer objectionOfDeleted(boolean isDecider) {
+    String board = content.name();
+    if (content.format() >= Formats.NAMED_OBSTACLES) {
+      Obstacle obstacle = isSealed ? Obstacle.SEALED : Obstacle.DELETED;
+      return isDecider
+          ? obstacle.outcome(board, content.seq())
+          : obstacle.vote(board, content.seq());
+    } else if (isSealed) {
+      return BoardRefusals.aborted(board, "board " + board + " is being deleted");
+    }
+    return isDecider
+        ? BoardRefusals.aborted(
+            board, "board " + board + " was deleted, and the others released their holds")
+        : BoardRefusals.oldVoteOfDeleted(board);
   }
 
   Answer onFence(EditId id) {

@@ -49,6 +49,9 @@ public final class InDoubtResolver {
    */
   private static final int TICK_STRETCH = 4;
 
+  /** A planned change of a roster stops a board twice, each time for up to eight round trips. */
+  private static final int TICK_ROUND_TRIPS = 4;
+
   private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(800);
   private static final int NOTICED_TICKS = 1;
   private static final int OVERDUE_TICKS = 6;
@@ -193,7 +196,8 @@ public final class InDoubtResolver {
     board.onHoldsChecked(
         timestampQueue.pending().limit(1).anyMatch(prepared -> isOlder(prepared, NOTICED_TICKS)));
     // A move needs up to eight syncs in a row, so a tick lasts at least as long as one.
-    review(Math.min(Math.max(stretchedNanos, log.steadySyncNanos()), MAX_TICK_NANOS));
+    long stepNanos = Math.max(log.steadySyncNanos(), TICK_ROUND_TRIPS * board.roundTripNanos());
+    review(Math.min(Math.max(stretchedNanos, stepNanos), MAX_TICK_NANOS));
   }
 
   private boolean hasEditInDoubt() {

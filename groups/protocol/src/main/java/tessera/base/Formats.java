@@ -181,6 +181,9 @@ public final class Formats {
   /** A board orders and remembers an empty revert, and the rejection of another era's version. */
   public static final int ORDERED_OUTCOMES = 14;
 
+  /** A vote, and the outcome of a multi-board edit, can name a deletion or a quota. */
+  public static final int NAMED_OBSTACLES = 14;
+
   /** Format 11 has wire version 8, and the two rise together from there. */
   private static final int WIRE_LAG = 3;
 

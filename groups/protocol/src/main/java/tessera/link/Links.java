@@ -123,6 +123,11 @@ public interface Links {
     return Distance.UNKNOWN;
   }
 
+  /** Returns the smoothed round trip to the peer, or 0 if it has no link. */
+  default long roundTripNanosTo(ServerId peer) {
+    return 0;
+  }
+
   /** Returns whether this node's process is known to have no lane with that number. */
   default boolean lacksLane(int lane) {
     return false;

@@ -81,6 +81,10 @@ final class LossDetector {
     return inFlight.isEmpty() ? Clock.NEVER : inFlight.getFirst().sentNanos() + ackDelayNanos;
   }
 
+  long roundTripNanos() {
+    return rtt.smoothedNanos();
+  }
+
   Distance distance() {
     return rtt.distance();
   }

@@ -28,6 +28,7 @@ import tessera.base.ServerId;
 import tessera.group.api.Group;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
+import tessera.sim.fleet.Submission;
 
 /** Tests draining, removing and resizing while boards are in use and servers crash. */
 class DrainTest extends FleetScenario {
@@ -49,6 +50,39 @@ class DrainTest extends FleetScenario {
     assertThat(status(A).changes()).isEmpty();
     assertThat(watch.isUpToDate()).isTrue();
     assertThat(local.events()).last().isEqualTo(new Event.Ended("north"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void noMoveIsAbortedByADrainAmongDistantServers(long seed) {
+    begin(seed, 5);
+    List<SimulatedBoard> boards = makeBoards(6);
+    List<ServerId> servers = List.of(A, B, C, D, E);
+    for (long millis = 10; millis <= 80; millis += 10) { // A sudden rise would look like a failure.
+      for (ServerId from : servers) {
+        for (ServerId to : servers) {
+          fleet.network().delay(from, to, from.equals(to) ? 0 : millis * 1_000_000);
+        }
+      }
+      fleet.runFor(Duration.ofSeconds(2));
+    }
+    var moves = new ArrayList<Submission>();
+
+    for (ServerId drained : List.of(D, E, A)) {
+      beginAsking(new Command.Drain(drained), C);
+      for (int i = 0; i < 300; i++) {
+        var planner = fleet.planner("ines" + i % 30).via(servers.get(i % 5));
+        moves.add(
+            planner.submit(boards.get(i % 6).part(), boards.get((i + 1 + i / 6 % 5) % 6).part()));
+        fleet.runFor(Duration.ofMillis(50));
+      }
+      order(new Command.Undrain(drained), C);
+    }
+
+    fleet.runUntil(() -> moves.stream().allMatch(Submission::isFinal));
+    assertThat(moves.stream().flatMap(move -> move.answers().stream()))
+        .filteredOn(it -> it instanceof Answer.Rejected || it.toString().contains("IN_DOUBT"))
+        .isEmpty();
   }
 
   /**

@@ -12,7 +12,6 @@ import static tessera.sim.fleet.SimulatedFleet.G;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.CatalogRequest;
 import tessera.api.Report;
@@ -22,9 +21,6 @@ import tessera.sim.fleet.Submission;
 /** Tests that a deletion which has been undone aborts no move. */
 class MoveAfterUndeletionTest extends FleetScenario {
   @Test
-  @ExpectedToFail(
-      value = "the decider records an abort, which is answered as invalid only during the deletion",
-      withExceptions = Violation.class)
   void aMoveThatWasInvalidIsNotAbortedWhenItIsSentAgain() {
     begin(1, 7);
     var east = fleet.createBoard("east", A, B, C);
@@ -43,9 +39,6 @@ class MoveAfterUndeletionTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the decider reads the mark from its own replica, without a barrier",
-      withExceptions = Violation.class)
   void aReplicaThatHasYetToHearOfTheUndeletionAbortsNoMove() {
     begin(1, 7);
     var north = fleet.createBoard("north", D, E, F);
@@ -61,6 +54,25 @@ class MoveAfterUndeletionTest extends FleetScenario {
 
     fleet.runUntil(move::isFinal);
     Violation.require(move.isConfirmed(), "an undeleted board takes moves", "%s", move.outcome());
+  }
+
+  @Test
+  void aMoveWhoseDeciderIsDeletedAfterAVoteIsRejectedForThatReason() {
+    begin(1, 7);
+    var north = fleet.createBoard("north", D, E, F);
+    var south = fleet.createBoard("south", A, B, C);
+    fleet.runUntil(fleet.planner("ines").via(D).submit(north.part(), south.part())::isConfirmed);
+    List.of(A, B, C).forEach(voter -> fleet.network().hold(voter, D));
+    Submission move = fleet.planner("ines").via(D).submit(north.part(), south.part());
+    fleet.runFor(Duration.ofMillis(20));
+    beginAsking(new CatalogRequest.SetDeleted("north", true, false), D);
+    fleet.runFor(Duration.ofMillis(50));
+
+    fleet.heal();
+
+    fleet.runUntil(move::isFinal);
+    assertThat(move.outcome()).hasFieldOrPropertyWithValue("reason", "no_such_board");
+    assertThat(move.outcome()).isInstanceOf(Answer.Rejected.class);
   }
 
   private void setNorthDeleted(boolean isDeleted) {

@@ -32,9 +32,6 @@ class QuotaTest extends FleetScenario {
   private static final Duration UNTIL_SUMMED = Duration.ofSeconds(10);
 
   @Test
-  @ExpectedToFail(
-      value = "the decider turns a voter's refusal into an abort",
-      withExceptions = Violation.class)
   void aMoveIntoAFullBoardIsRefusedAsOverloaded() {
     beginWithQuota();
     var east = fleet.createBoard("east", A, B, C);
@@ -43,6 +40,18 @@ class QuotaTest extends FleetScenario {
     Answer answer = answerTo(once().submit(east.part(), full.part(booking())));
 
     Violation.require(isOverloaded(answer), "a full quota refuses growth", "%s", answer);
+  }
+
+  @Test
+  void soIsOneOfThreeBoards() {
+    beginWithQuota();
+    var east = fleet.createBoard("east", A, B, C);
+    var west = fleet.createBoard("west", B, C, G);
+    var full = createFullBoard();
+
+    Answer answer = answerTo(once().submit(east.part(), full.part(booking()), west.part()));
+
+    assertThat(answer).matches(QuotaTest::isOverloaded);
   }
 
   @Test

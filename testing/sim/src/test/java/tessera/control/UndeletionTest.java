@@ -31,7 +31,6 @@ import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
-import tessera.board.machine.BoardRefusals;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -109,8 +108,6 @@ class UndeletionTest extends FleetScenario {
       assertThat(other.seq()).isZero();
     }
     var ines = fleet.planner("ines").via(G);
-    assertThat(outcomeOf(ines.submit(east.part(), north.part(), south.part())))
-        .isEqualTo(BoardRefusals.abortedByDeletionAfterHolds("north"));
     assertThat(outcomeOf(ines.submit(east.part(), north.part(), south.part()))).isEqualTo(DELETED);
     setDeleted("north", false, A);
     fleet.runUntil(ines.submit(east.part(), north.part(), south.part())::isConfirmed);

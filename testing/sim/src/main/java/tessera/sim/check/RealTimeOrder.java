@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import tessera.api.Answer;
 import tessera.api.Event;
@@ -80,8 +81,8 @@ final class RealTimeOrder implements Observer {
                 known.merge(board, seq, Math::max);
               });
     } else if (answer instanceof Answer.Rejected rejected) {
-      // An edit that was aborted was judged at no seq.
-      if (!rejected.reason().equals("aborted")) {
+      // An edit that was aborted, or whose board is gone, was judged at no seq.
+      if (!Set.of("aborted", "no_such_board").contains(rejected.reason())) {
         requireAfter(attempts.get(0), rejected.board(), rejected.seq());
       }
     } else if (!(answer instanceof Answer.Unknown)) {

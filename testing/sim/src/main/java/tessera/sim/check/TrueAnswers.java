@@ -22,7 +22,7 @@ final class TrueAnswers implements Observer {
   private static final String PROMISE = "what a client is told is true at its seq";
 
   /** {@link TrueHolds} checks these reasons. */
-  private static final Set<String> FLEETING = Set.of("held", "aborted");
+  private static final Set<String> FLEETING = Set.of("held", "aborted", "no_such_board");
 
   private final ReferenceHistory reference;
   private final Map<NaivePlan, StateHash> hashOfPlan = new HashMap<>();

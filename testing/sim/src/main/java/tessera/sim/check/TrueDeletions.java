@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import tessera.api.Answer;
 import tessera.api.CatalogRequest;
+import tessera.api.Command;
 import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Request;
@@ -41,6 +42,7 @@ final class TrueDeletions implements Observer {
   private final Map<String, Map<Integer, Order>> orders = new HashMap<>();
   private final Map<Object, Long> askedAt = new HashMap<>();
   private final Set<GroupId> withLoss = new HashSet<>();
+  private final Set<String> everOrdered = new HashSet<>();
   private long time;
 
   TrueDeletions(ReferenceHistory reference) {
@@ -57,6 +59,9 @@ final class TrueDeletions implements Observer {
     askedAt.put(call.id(), ++time);
     if (call.request() instanceof CatalogRequest.SetDeleted order) {
       ordersOn(order.board()).put(call.id(), new Order(order.isDeleted(), time));
+      everOrdered.add(order.board());
+    } else if (call.request() instanceof Command.Delete purge) {
+      everOrdered.add(purge.board());
     }
   }
 
@@ -74,6 +79,10 @@ final class TrueDeletions implements Observer {
   public void onAnswered(Call call, Answer answer) {
     long asked = requireNonNullElse(askedAt.remove(call.id()), 0L);
     judgeDenial(call, asked, answer);
+    if (answer instanceof Answer.Rejected no && no.reason().equals("no_such_board")) {
+      // The outcome may be that of a much earlier attempt.
+      require(everOrdered.contains(no.board()), PROMISE, "%s got %s", call, answer);
+    }
     if (call.request() instanceof CatalogRequest.SetDeleted order) {
       if (answer instanceof Report.Accepted) {
         requireNonNull(ordersOn(order.board()).get(call.id())).accepted = ++time;

@@ -126,6 +126,10 @@ final class TrueHolds implements Observer {
   }
 
   private void checkRejection(Call call, Request.Edit edit, Answer.Rejected rejected) {
+    if (rejected.reason().equals("no_such_board")) {
+      require(edit.parts().size() > 1, EXPLAINED, "%s got %s", call, rejected);
+      return; // TrueDeletions judges the rest.
+    }
     if (rejected.reason().equals("aborted")) {
       require(edit.parts().size() > 1, EXPLAINED, "%s got %s", call, rejected);
       require(

@@ -10,11 +10,15 @@ import static tessera.torture.check.Promise.REJECTIONS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tessera.torture.plan.Model;
 
 /** Replays a board's edits on the model, and compares every state and rejection with it. */
 final class Replay {
   private record State(long seq, long digest, String hash) {}
+
+  /** These reasons are not the app's, so no replay shows them. */
+  private static final Set<String> OBSTACLES = Set.of("no_such_board", "over_quota");
 
   private final BoardRecord board;
   private final Findings findings;
@@ -30,6 +34,7 @@ final class Replay {
     rejections =
         board.edits.values().stream()
             .filter(edit -> edit.outcome().filter(outcome -> outcome.is("rejected")).isPresent())
+            .filter(edit -> !edit.isMultiBoard() || !OBSTACLES.contains(reasonOf(edit)))
             .collect(groupingBy(edit -> edit.outcome().orElseThrow().seq()));
   }
 
@@ -105,12 +110,16 @@ final class Replay {
     }
   }
 
+  private static String reasonOf(SentEdit edit) {
+    return edit.outcome().orElseThrow().reason();
+  }
+
   private void checkRejections(Model plan, long seq) {
     for (var edit : rejections.getOrDefault(seq, List.of())) {
       var objections = plan.apply(edit.ops(), seq + 1).objections();
       findings.require(
           REJECTIONS,
-          objections.contains(edit.outcome().orElseThrow().reason()),
+          objections.contains(reasonOf(edit)),
           "the true reasons at seq %s are %s: %s",
           seq,
           objections,

@@ -1,0 +1,19 @@
+# Moves were aborted by a quota, a deletion or a drain
+
+## How it showed
+
+All 12 moves into a board over its quota were `aborted`, if that board's name sorted last. A move that had been 404 was `aborted` once its board was back, and so were 3 of 150 that followed an undeletion. Among servers 160 ms apart, drains aborted moves and put boards in doubt.
+
+Found by independent tests of moves, of quotas and of the clients' record.
+
+## Cause
+
+The decider turned every answer other than a vote into an abort, and recorded it. It read its own deletion from its replica, without a barrier. A voter's patience did not depend on the distance.
+
+## Fix
+
+See [the decision](../decisions/a-moves-real-reason.md). The decider takes a barrier before it believes that it is deleted.
+
+## Test
+
+`QuotaTest.aMoveIntoAFullBoardIsRefusedAsOverloaded` and `soIsOneOfThreeBoards`, `MoveAfterUndeletionTest`, and `DrainTest.noMoveIsAbortedByADrainAmongDistantServers`.
