@@ -19,11 +19,14 @@ export const { issuer: ISSUER, secretFile: SECRET_FILE } = started;
 export const tokenOf = (user: User) => started.tokens[user];
 
 /** The user's token, but with an expiry that has passed. */
-export function expiredTokenOf(user: User): string {
+export const expiredTokenOf = (user: User) => tokenWith({ exp: 1_700_000_000 }, user);
+
+/** The user's token, but with these claims. */
+export function tokenWith(changes: object, user: User = "ada"): string {
   const [header, payload = ""] = tokenOf(user).split(".");
   const claims = {
     ...JSON.parse(Buffer.from(payload, "base64url").toString()),
-    exp: 1_700_000_000,
+    ...changes,
   };
   const text = `${header}.${Buffer.from(JSON.stringify(claims)).toString("base64url")}`;
   const key = createHmac("sha256", readFileSync(SECRET_FILE)).update("tessera token v1").digest();

@@ -4,7 +4,7 @@ import { X } from "lucide-react";
 import { type FormEvent, useEffect, useState } from "react";
 import { titleOf } from "../shell/directory.ts";
 import { jsonOf } from "../shell/http.ts";
-import type { Session } from "../shell/session.ts";
+import { type Session, whyNotWritable } from "../shell/session.ts";
 import { Dialog, IconButton, UNDER_WAY } from "../shell/widgets.tsx";
 import { useAction } from "./action.ts";
 
@@ -77,7 +77,7 @@ export function BoardSettings({ board, session, onClose }: Props) {
               Value
               <input value={value} placeholder="rtm" onChange={(e) => setValue(e.target.value)} />
             </label>
-            <button type="submit" className="button" disabled={!mayLabel || !name.trim()}>
+            <button type="submit" className="button" disabled={!mayLabel || !name.trim()} title={whyNotWritable(session, board)}>
               Set the label
             </button>
           </div>

@@ -1,9 +1,9 @@
 import { useClient } from "@tessera/client/react";
 import { X } from "lucide-react";
 import { type FormEvent, useState } from "react";
-import { jsonOf } from "../shell/http.ts";
 import { Dialog, IconButton } from "../shell/widgets.tsx";
 import { useAction } from "./action.ts";
+import { exists } from "./listing.ts";
 
 const ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/;
 
@@ -17,11 +17,9 @@ export function NewBoard({ onMade, onClose }: { onMade(board: string): void; onC
   function make(event: FormEvent) {
     event.preventDefault();
     void run(async () => {
-      const body = JSON.stringify({ app: "berth-plan", init: { berths: [], cranes: [] } });
-      const made = await jsonOf<{ created: boolean }>(
-        client.fetch(`/v1/boards/${id}`, { method: "PUT", body }),
-      );
-      if (!made.created) throw new Error("there is already a board of that name");
+      // The answer to a PUT cannot tell, since it may be that of a second attempt.
+      if (await exists(client, id)) throw new Error("there is already a board of that name");
+      await client.createBoard(id, { app: "berth-plan", init: { berths: [], cranes: [] } });
       onClose();
       onMade(id);
     });

@@ -2,6 +2,7 @@ import type { Client, ListedBoard } from "@tessera/client";
 import { useClient } from "@tessera/client/react";
 import { useCallback } from "react";
 import { usePolled } from "../shell/hooks.ts";
+import { HttpError, jsonOf } from "../shell/http.ts";
 
 const PAUSE_MS = 10_000;
 const PAGE = 10_000;
@@ -14,6 +15,17 @@ async function* allBoards(client: Client, limit: number): AsyncGenerator<ListedB
     yield* page.boards;
     after = page.next;
   } while (after !== undefined);
+}
+
+/** Rejects if the user may not read a board of that name, and so could not use one either. */
+export async function exists(client: Client, board: string): Promise<boolean> {
+  try {
+    await jsonOf(client.fetch(`/v1/boards/${board}?atLeast=0`));
+    return true;
+  } catch (error) {
+    if (error instanceof HttpError && error.status === 404) return false;
+    throw error;
+  }
 }
 
 export async function firstPlan(client: Client): Promise<string | undefined> {

@@ -9,6 +9,9 @@ const MAX_LISTED = 5;
 /** In a large fleet only the servers with the highest p99 are asked. */
 const MAX_ASKED = 8;
 
+/** A server that is slow now says nothing about an edit from longer ago. */
+const RECENT_MS = 15_000;
+
 /** The stages of docs/slow-edits.md. Each completes the words "mostly waited for". */
 const CAUSES: Record<string, string> = {
   socket: "the gateway to read it",
@@ -34,9 +37,12 @@ interface Props {
 export function SlowEdits({ rows, source, route }: Props) {
   const [heard, setHeard] = useState<readonly EditTimes[]>();
   const [isAsking, setAsking] = useState(false);
+  const [blame, setBlame] = useState({ since: 0, servers: [] as string[] });
   const ask = async () => {
     const suspects = rows.toSorted((a, b) => (b.p99 ?? 0) - (a.p99 ?? 0)).slice(0, MAX_ASKED);
     setAsking(true);
+    const servers = rows.filter((row) => row.isSlow).map(({ name }) => name);
+    setBlame({ since: Date.now() - RECENT_MS, servers });
     setHeard(await source.editTimes(suspects.map(({ name }) => name)));
     setAsking(false);
   };
@@ -44,7 +50,9 @@ export function SlowEdits({ rows, source, route }: Props) {
     .flatMap(({ server, slowest }) => slowest.map((edit, rank) => ({ server, edit, rank })))
     .toSorted((a, b) => b.edit.micros - a.edit.micros)
     .slice(0, MAX_LISTED);
-  const isSlow = (name: string) => rows.some((row) => row.name === name && row.isSlow);
+  const suspectOf = (server: string, edit: SlowEdit) =>
+    edit.time >= blame.since &&
+    [edit.waitedFor, server].find((name) => name && blame.servers.includes(name));
 
   return (
     <section className="card" aria-label="Slowest edits">
@@ -57,7 +65,7 @@ export function SlowEdits({ rows, source, route }: Props) {
       {slowest.length > 0 && (
         <ul className="list">
           {slowest.map(({ server, edit, rank }) => {
-            const suspect = [edit.waitedFor, server].find((name) => name && isSlow(name));
+            const suspect = suspectOf(server, edit);
             return (
               <li key={`${server} ${rank}`}>
                 <span>

@@ -1,7 +1,7 @@
 import type { Viewport } from "../chart/geometry.ts";
 import type { PlanBoard } from "../plan/moves.ts";
 import type { Notice } from "../plan/outcomes.ts";
-import type { Session } from "../shell/session.ts";
+import { type Session, whyNotWritable } from "../shell/session.ts";
 import { PastPlan, type Visit } from "./PastPlan.tsx";
 import { PlanTools } from "./PlanTools.tsx";
 import { Preview, type Proposed } from "./Preview.tsx";
@@ -34,8 +34,8 @@ export function PastDialogs({ opened, session, view, onOpen, onUnseenFailure }: 
     );
   if ("visit" in opened) {
     const { visit } = opened;
-    const mayWrite = session.mayWrite(visit.board);
-    return <PastPlan {...{ visit, view, mayWrite, onVisit, onPropose, onClose }} />;
+    const barred = whyNotWritable(session, visit.board);
+    return <PastPlan {...{ visit, view, barred, onVisit, onPropose, onClose }} />;
   }
   return <PlanTools board={opened.tools} {...{ session, onVisit, onPropose, onClose }} />;
 }

@@ -26,7 +26,8 @@ export interface Visit {
 interface Props {
   readonly visit: Visit;
   readonly view: Viewport;
-  readonly mayWrite: boolean;
+  /** Why the user may not change the board, if that is so. */
+  readonly barred: string | undefined;
   onVisit(visit: Visit): void;
   onPropose(proposed: Proposed): void;
   onClose(): void;
@@ -71,7 +72,7 @@ export function PastPlan({ visit, ...props }: Props) {
   );
 }
 
-function Shown({ past, mayWrite, ...props }: Omit<Props, "visit"> & { past: Past }) {
+function Shown({ past, barred, ...props }: Omit<Props, "visit"> & { past: Past }) {
   const client = useClient();
   const { seq, plan, edit, later, before } = past;
   const { board, cancelled } = past.visit;
@@ -116,7 +117,8 @@ function Shown({ past, mayWrite, ...props }: Omit<Props, "visit"> & { past: Past
           <button
             type="button"
             className="button"
-            disabled={!mayWrite}
+            disabled={barred !== undefined}
+ title={barred}
             onClick={() =>
               props.onPropose({
                 title: `Undo edit ${undone.seq} of ${title}`,
@@ -131,7 +133,8 @@ function Shown({ past, mayWrite, ...props }: Omit<Props, "visit"> & { past: Past
         <button
           type="button"
           className="button"
-          disabled={!mayWrite}
+          disabled={barred !== undefined}
+ title={barred}
           onClick={() =>
             props.onPropose({
               title: `Put ${title} back to edit ${seq}`,

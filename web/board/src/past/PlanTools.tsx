@@ -4,7 +4,7 @@ import { zoneOf } from "../chart/time.ts";
 import type { PlanBoard } from "../plan/moves.ts";
 import { titleOf } from "../shell/directory.ts";
 import { go } from "../shell/route.ts";
-import type { Session } from "../shell/session.ts";
+import { type Session, whyNotWritable } from "../shell/session.ts";
 import { applying, copying, importing, sourceOf } from "./changes.ts";
 import { messageOf, useLoaded } from "./loaded.ts";
 import type { Visit } from "./PastPlan.tsx";
@@ -81,6 +81,7 @@ export function PlanTools({ board, session, onVisit, onPropose, onClose }: Props
             type="file"
             accept=".csv,.tsv,.txt,text/csv"
             disabled={!session.mayWrite(id)}
+ title={whyNotWritable(session, id)}
             onChange={({ target }) => upload(target.files?.[0])}
           />
         </label>
@@ -118,6 +119,7 @@ export function PlanTools({ board, session, onVisit, onPropose, onClose }: Props
             type="button"
             className="button"
             disabled={!session.mayWrite(source.board)}
+ title={whyNotWritable(session, source.board)}
             onClick={() =>
               onPropose({
                 title: `Apply the changes of ${title} to ${titleOf(source.board)}`,

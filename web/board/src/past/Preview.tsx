@@ -1,15 +1,20 @@
 import type { Call } from "@tessera/client/berth-plan";
+import { useConnection } from "@tessera/client/react";
 import { useMemo, useRef, useState } from "react";
 import type { Viewport } from "../chart/geometry.ts";
 import { type Zone, zoneOf } from "../chart/time.ts";
 import { craneList, fieldList, nameOf } from "../plan/describe.ts";
 import type { Notice } from "../plan/outcomes.ts";
+import { type Session, whyNotWritable } from "../shell/session.ts";
 import { count, UNDER_WAY } from "../shell/widgets.tsx";
 import type { Change } from "./changes.ts";
 import { type Difference, differencesOf, quayChangesOf } from "./differences.ts";
 import { messageOf, useLoaded } from "./loaded.ts";
 import { Sheet } from "./Sheet.tsx";
 import { StillChart, showing } from "./StillChart.tsx";
+
+/** The dialog covers the banner that says so. */
+const SIGN_IN_ENDED = "Your sign-in has ended. Close this dialog to sign in again.";
 
 /** A change that a user has asked for, and has yet to see. */
 export interface Proposed {
@@ -22,6 +27,7 @@ export interface Proposed {
 
 interface Props {
   readonly proposed: Proposed;
+  readonly session: Session;
   readonly view: Viewport;
   /** Returns to the dialog in which the change was asked for. */
   onBack(): void;
@@ -34,6 +40,7 @@ interface Props {
 export function Preview(props: Props) {
   const [proposed, setProposed] = useState(props.proposed);
   const { value: change, error } = useLoaded(proposed.prepare);
+  const { unauthorized } = useConnection();
   const again = () => setProposed({ ...proposed, prepare: () => props.proposed.prepare() });
   return (
     <Sheet title={proposed.title} onClose={props.onClose}>
@@ -42,7 +49,7 @@ export function Preview(props: Props) {
       ) : error ? (
         <>
           <p className="notice bad" role="alert">
-            This can’t be done: {error}.
+            {unauthorized ? SIGN_IN_ENDED : `This can’t be done: ${error}.`}
           </p>
           <footer>
             <output>Nothing has changed.</output>
@@ -50,7 +57,7 @@ export function Preview(props: Props) {
           </footer>
         </>
       ) : (
-        <p role="status">Comparing the plans…</p>
+        <p role="status">{unauthorized ? SIGN_IN_ENDED : "Comparing the plans…"}</p>
       )}
     </Sheet>
   );
@@ -73,6 +80,9 @@ function Prepared({
   const [failure, setFailure] = useState<string>();
   const footer = useRef<HTMLElement>(null);
   const needsForce = change.warnings.length > 0;
+  const { unauthorized } = useConnection();
+  const barred = whyNotWritable(props.session, ...change.boards);
+  const obstacle = unauthorized ? SIGN_IN_ENDED : barred && `${barred}.`;
   const quayChanges = quayChangesOf(before, after);
 
   async function send() {
@@ -128,7 +138,12 @@ function Prepared({
           ))}
         </ul>
       )}
-      {failure && (
+      {obstacle && (
+        <p className="notice bad" role="alert">
+          {obstacle}
+        </p>
+      )}
+      {failure && !unauthorized && (
         <p className="notice bad" role="alert">
           {failure}
         </p>
@@ -144,7 +159,7 @@ function Prepared({
           <button
             type="button"
             className={needsForce ? "button danger" : "button primary"}
-            disabled={isSending || differences.length + quayChanges.length === 0}
+            disabled={isSending || Boolean(obstacle) || differences.length + quayChanges.length === 0}
             onClick={send}
           >
             {isSending ? "Saving…" : needsForce ? `${proposed.action} anyway` : proposed.action}

@@ -2,6 +2,7 @@
 
 import type { Applied, Client, Edit, Outcome } from "@tessera/client";
 import { berthPlan, type Plan, type PlanOp } from "@tessera/client/berth-plan";
+import { exists } from "../catalog/listing.ts";
 import { titleOf } from "../shell/directory.ts";
 import { HttpError, jsonOf } from "../shell/http.ts";
 
@@ -13,6 +14,8 @@ const ATTEMPTS_WITH_IF_SEQ = 3;
 
 /** A change that has been computed, and waits for its user's word. */
 export interface Change {
+  /** The boards that it writes. */
+  readonly boards: readonly string[];
   readonly before: Plan;
   readonly after: Plan;
   /** What its user should know before it is made. */
@@ -76,7 +79,7 @@ function previewOf(state: unknown, { parts, warnings }: Prepared): Omit<Change, 
     others.length > 0 &&
       `This also changes ${others.map(({ board }) => titleOf(board)).join(" and ")}.`,
   ].filter((note) => note !== false);
-  return { before, after: copy.state(), notes, warnings };
+  return { boards: parts.map(({ board }) => board), before, after: copy.state(), notes, warnings };
 }
 
 async function previewOn(client: Client, prepared: Prepared): Promise<Omit<Change, "send">> {
@@ -196,10 +199,13 @@ export async function applying(client: Client, copy: string, source: Source): Pr
 }
 
 export async function copying(client: Client, board: string, copy: string): Promise<Change> {
+  // This fails before an empty board is left behind, if the user may not read that name.
+  await exists(client, copy);
   const prepared = await prepare(client, { copy: { board } });
   const [{ seq, steps }] = prepared.parts;
   return {
     ...previewOf(berthPlan.empty, prepared),
+    boards: [copy],
     notes: [],
     async send() {
       await ask(client, "PUT", `/v1/boards/${copy}`, { app: "berth-plan" });

@@ -43,7 +43,7 @@ export function Pane({ board, editor, session, active, onActivate, onSwitch, onC
   const source = editor.sourceOf(board);
   const mayWrite = session.mayWrite(board.id);
   const [isLabelling, setLabelling] = useState(false);
-  const { unauthorized } = useConnection();
+  const { unauthorized, servers } = useConnection();
   const equip = editor.canEdit(board) ? () => editor.setEquipping(board.id) : undefined;
   return (
     <section
@@ -105,7 +105,7 @@ export function Pane({ board, editor, session, active, onActivate, onSwitch, onC
         {onClose && <IconButton icon={X} label={`Close ${title}`} onClick={onClose} />}
       </header>
       {status.kind === "stalled" && !unauthorized && (
-        <Stalled reason={status.reason} waiting={shown.pending.length} />
+        <Stalled isAlone={status.reason === "unreachable" && servers.length === 0} waiting={shown.pending.length} />
       )}
       {status.kind === "failed" ? (
         <EmptyState
@@ -194,13 +194,13 @@ function StatusPill({ status }: { status: BoardStatus }) {
   );
 }
 
-function Stalled({ reason, waiting }: { reason: string; waiting: number }) {
+function Stalled({ isAlone, waiting }: { isAlone: boolean; waiting: number }) {
   return (
     <p className="notice warn banner" role="status">
       <Unplug size={16} />
       <span>
         <b>
-          {reason === "unreachable" ? "No server answers." : "Cut off from this board’s majority."}
+          {isAlone ? "No server answers." : "Cut off from this board’s majority."}
         </b>{" "}
         The plan is read-only and may be out of date. It resumes by itself
         {waiting > 0 ? `, and keeps your ${count(waiting, "pending edit")} until then.` : "."}

@@ -4,6 +4,7 @@ import { Ship } from "lucide-react";
 import { useMemo, useState } from "react";
 import { flushSync } from "react-dom";
 import { useSearchElsewhere } from "../catalog/elsewhere.ts";
+import { useMarkedBoards } from "../catalog/listing.ts";
 import { type Zone, zoneOf } from "../chart/time.ts";
 import { SEARCHED_EDITS, useCancelled } from "../past/cancelled.ts";
 import type { Visit } from "../past/PastPlan.tsx";
@@ -48,6 +49,8 @@ export function VesselSearch({ editor, onElsewhere, onVisit, onClose }: Props) {
     return findVessels(all, query, Date.now() / 1000);
   }, [boards, query, unread]);
   const elsewhere = useSearchElsewhere(query);
+  const marked = useMarkedBoards();
+  const isCopy = (id: string) => marked.get(id)?.labels.copiedFrom !== undefined;
   const isClosed = (id: string) => !boards.some((board) => board.id === id);
   const others = (elsewhere.found?.matches ?? [])
     .filter(({ board, call }) => isClosed(board) && typeof call?.start === "number")
@@ -82,7 +85,7 @@ export function VesselSearch({ editor, onElsewhere, onVisit, onClose }: Props) {
         unread || isPartial
           ? `${unread || "Some boards"} can’t be read now, so a match may be missing.`
           : elsewhere.found
-            ? "No call matches."
+            ? "No call matches. Boards that are not open match only the start of a vessel’s name, or a whole FIELD:VALUE."
             : "No call on the open boards matches."
       }
       footer={footer.filter(Boolean).join(" · ")}
@@ -114,6 +117,7 @@ export function VesselSearch({ editor, onElsewhere, onVisit, onClose }: Props) {
                 : dayOf(call.start)}
             </small>
           </span>
+          {isCopy(id) && <span className="pill warn">What-if copy</span>}
           {edit && <span className="pill warn">Cancelled by {authorOf(edit)}</span>}
         </>
       )}

@@ -22,7 +22,8 @@ const folded = (text: string) =>
     .replace(/\P{ASCII}/gu, (letter) => SPELLINGS[letter] ?? letter);
 
 /**
- * Returns the calls whose vessel, note or own fields hold every word of the query. Matches of the
+ * Returns the calls whose vessel, note or own fields hold every word of the query, which may name a
+ * field, as in `imo:9321483`. Matches of the
  * vessel's name come first. Within those, calls that have not ended come soonest first, and then
  * past ones latest first.
  */
@@ -38,7 +39,10 @@ export function findVessels<T extends { readonly call: Call }>(
   };
   const ranked = all.flatMap((item) => {
     const { vessel, note, fields = {}, start, end } = item.call;
-    if (!holdsAll([vessel, note, ...Object.values(fields)].join(" "))) return [];
+    const values = Object.entries(fields).map(([name, value]) =>
+      query.includes(":") ? `${name}:${value}` : value,
+    );
+    if (!holdsAll([vessel, note, ...values].join(" "))) return [];
     const isPast = end <= now;
     const rank = (vessel && holdsAll(vessel) ? 0 : 2) + (isPast ? 1 : 0);
     return { item, rank, order: isPast ? -start : start };

@@ -22,6 +22,12 @@ interface Rights {
   readonly create?: readonly string[];
 }
 
+/** Says why the user cannot change these boards, if that is so. */
+export function whyNotWritable(session: Session, ...boards: string[]): string | undefined {
+  const barred = boards.filter((board) => !session.mayWrite(board));
+  return barred.length > 0 ? `Your sign-in has no right to write ${barred.join(" or ")}` : undefined;
+}
+
 export function setting(name: string): string {
   return document.querySelector<HTMLMetaElement>(`meta[name="tessera-${name}"]`)?.content ?? "";
 }
