@@ -12,8 +12,8 @@ The decider turned every answer other than a vote into an abort, and recorded it
 
 ## Fix
 
-See [the decision](../decisions/a-moves-real-reason.md). The decider takes a barrier before it believes that it is deleted.
+See [the decision](../decisions/a-moves-real-reason.md). The decider takes a barrier before it believes that it is deleted. Whether a missing board may come back is now a field of the answer (`Comeback`), where thirteen callers compared messages. Its encoding is still the end of the message, which earlier releases read.
 
 ## Test
 
-`QuotaTest.aMoveIntoAFullBoardIsRefusedAsOverloaded` and `soIsOneOfThreeBoards`, `MoveAfterUndeletionTest`, and `DrainTest.noMoveIsAbortedByADrainAmongDistantServers`.
+`QuotaTest.aMoveIntoAFullBoardIsRefusedAsOverloaded` and `soIsOneOfThreeBoards`, `MoveAfterUndeletionTest`, `ComebackTest`, and `DrainTest.noMoveIsAbortedByADrainAmongDistantServers`.

@@ -96,8 +96,16 @@ public sealed interface Answer
   /** The request may or may not take effect. */
   record Unknown(String message) implements Answer {}
 
-  /** This attempt had no effect, and the same request would fail again. */
-  record Invalid(Invalid.Reason reason, String message) implements Answer {
+  /**
+   * This attempt had no effect, and the same request would fail again.
+   *
+   * @param comeback how the board that it is about may return
+   */
+  record Invalid(Invalid.Reason reason, String message, Comeback comeback) implements Answer {
+    public Invalid(Invalid.Reason reason, String message) {
+      this(reason, message, Comeback.NONE);
+    }
+
     /** The board would have judged the edit but for a loss, so it may be sent with a new time. */
     public static final Invalid BEFORE_LOSS =
         new Invalid(
@@ -122,31 +130,25 @@ public sealed interface Answer
       return message.startsWith(start) ? message.substring(start.length()) : null;
     }
 
-    private static final String DELETED = " is deleted; `tessera board undelete` brings it back";
-
     /** The answer for a board that is deleted, and not yet purged. */
     public static Invalid deleted(String board) {
-      return new Invalid(Reason.NO_SUCH_BOARD, "board " + board + DELETED);
+      return Comeback.UNDELETION.answer(Reason.NO_SUCH_BOARD, "board " + board);
     }
 
     /** The answer to a request that would make that board again. */
     public static Invalid existsDeleted(String board) {
-      return new Invalid(Reason.CONFLICT, "board " + board + DELETED);
+      return Comeback.UNDELETION.answer(Reason.CONFLICT, "board " + board);
     }
 
     /** Whether this is one of those two answers. */
     public boolean isAboutDeletedBoard() {
-      return (reason == Reason.NO_SUCH_BOARD || reason == Reason.CONFLICT)
-          && message.endsWith(DELETED);
+      return comeback == Comeback.UNDELETION;
     }
-
-    /** Ends the message about a board that is written off. */
-    public static final String MAY_RETURN = ", unless one of its lost servers returns";
 
     /** A client takes "no such board" for final, so a board that may return is refused instead. */
     @Override
     public Answer forClients() {
-      return reason == Reason.NO_SUCH_BOARD && message.endsWith(MAY_RETURN)
+      return comeback == Comeback.LOST_SERVER
           ? new Refused(Refused.Reason.NO_MAJORITY, message + "; an admin can delete it", 1_000)
           : this;
     }

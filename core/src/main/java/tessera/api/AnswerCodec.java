@@ -72,7 +72,7 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Unknown unknown) {
       out.choice(Kind.UNKNOWN).string(unknown.message());
     } else if (answer instanceof Answer.Invalid invalid) {
-      out.choice(Kind.INVALID).choice(invalid.reason()).string(invalid.message());
+      out.choice(Kind.INVALID).choice(invalid.reason()).string(invalid.comeback().encode(invalid.message()));
     } else if (answer instanceof CatalogAnswer catalog) {
       catalog.write(out.choice(Kind.CATALOG));
     } else if (answer instanceof Answer.Found found && found.snapshot().facts() != null) {
@@ -170,7 +170,7 @@ public final class AnswerCodec {
       case REFUSED ->
           new Answer.Refused(in.choice(Answer.Refused.Reason.values()), in.string(), in.int31());
       case UNKNOWN -> new Answer.Unknown(in.string());
-      case INVALID -> new Answer.Invalid(in.choice(Answer.Invalid.Reason.values()), in.string());
+      case INVALID -> Comeback.decode(in.choice(Answer.Invalid.Reason.values()), in.string());
       case FOUND -> new Answer.Found(EventCodec.readSnapshot(in));
       case FOUND_IN_ERA -> new Answer.Found(EventCodec.readSnapshotInEra(in));
       case CUT_IN_ERAS -> new Answer.Cut(in.list(EventCodec::readSnapshotInEra));

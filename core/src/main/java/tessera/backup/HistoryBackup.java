@@ -167,7 +167,7 @@ final class HistoryBackup {
   /** A board that is deleted or sealed, or has lost its name, serves no history any more. */
   private void onFailure(Answer answer) {
     boolean hasNone =
-        BoardRefusals.saysDeleted(answer, board) || answer.equals(BoardRefusals.sealed());
+        BoardRefusals.saysPurged(answer) || answer.equals(BoardRefusals.sealed());
     finish(false, !hasNone);
   }
 

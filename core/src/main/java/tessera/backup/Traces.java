@@ -67,7 +67,7 @@ final class Traces {
         answer instanceof Report.Provenance
             || (answer instanceof Answer.Invalid invalid
                 && invalid.reason() == Answer.Invalid.Reason.MALFORMED);
-    if (BoardRefusals.saysDeleted(answer, board) || answer.equals(BoardRefusals.sealed())) {
+    if (BoardRefusals.saysPurged(answer) || answer.equals(BoardRefusals.sealed())) {
       purged.add(board);
     } else if (!deniesFormat) {
       missing.put(board, BackupException.explain(answer, "board " + board));

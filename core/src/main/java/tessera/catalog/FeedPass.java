@@ -372,7 +372,7 @@ final class FeedPass {
       queue.addFirst(turn);
     } else if (isGone(given) && (turn.stateReason == null || turn.stateFrom.isPresent())) {
       onGone(turn);
-    } else if (BoardRefusals.saysDeleted(given, turn.board)) {
+    } else if (BoardRefusals.saysPurged(given)) {
       onPurged(turn.board);
     } else {
       unavailable.add(turn.board);

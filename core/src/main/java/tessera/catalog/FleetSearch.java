@@ -170,7 +170,7 @@ final class FleetSearch {
             reply -> {
               if (reply.answer() instanceof CatalogAnswer.Matches own) {
                 byBoard.put(board, own);
-              } else if (!BoardRefusals.saysDeleted(reply.answer(), board)) {
+              } else if (!BoardRefusals.saysPurged(reply.answer())) {
                 unavailable.add(board);
                 isSound = false;
               }

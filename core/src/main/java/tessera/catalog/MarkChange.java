@@ -113,7 +113,7 @@ final class MarkChange {
     String board = change.board();
     if (!(change instanceof CatalogRequest.SetDeleted order && order.isDeleted())) {
       answer.accept(failure);
-    } else if (BoardRefusals.saysDeleted(failure, board)) {
+    } else if (BoardRefusals.saysPurged(failure)) {
       fleet.submit(new Command.FindPurged(board), deadlineNanos, answer);
     } else if (failure.equals(BoardRefusals.displaced(board))) {
       answer.accept(
@@ -134,7 +134,7 @@ final class MarkChange {
 
   private static boolean canOnlyBePurged(Answer failure, String board) {
     return failure.equals(BoardRefusals.keptCopy(board))
-        || failure.equals(BoardRefusals.writtenOff(board));
+        || BoardRefusals.saysWrittenOff(failure);
   }
 
   private void onSet(Answer given) {

@@ -201,7 +201,7 @@ public final class BoardLocationCache {
           failure -> {
             refreshing.remove(board);
             if (failure instanceof Answer.Invalid
-                && !failure.equals(BoardRefusals.writtenOff(board))) {
+                && !BoardRefusals.saysWrittenOff(failure)) {
               ifMissing.run();
             }
           });

@@ -61,7 +61,7 @@ public record RedundancyCheck(BoardResolver resolver, Router router, TimeoutQueu
           }
         },
         failure -> {
-          if (failure.equals(BoardRefusals.writtenOff(copy.name()))) {
+          if (BoardRefusals.saysWrittenOff(failure)) {
             onOutdated.run();
           }
         });

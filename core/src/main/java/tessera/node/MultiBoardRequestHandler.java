@@ -108,7 +108,7 @@ final class MultiBoardRequestHandler {
           deadlineNanos,
           found -> {
             timeout.cancel();
-            boolean isDeleted = BoardRefusals.saysDeleted(found.answer(), board);
+            boolean isDeleted = BoardRefusals.saysPurged(found.answer());
             if (!isDeleted && !found.answer().equals(Answer.Verdict.RELEASE)) {
               finish(found);
             } else if ((isDeleted || index > 0) && index + 1 < edit.parts().size() && !isAnswered) {

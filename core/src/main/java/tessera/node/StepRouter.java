@@ -41,7 +41,7 @@ final class StepRouter implements StepSender {
         reply -> {
           if (step instanceof MultiBoardStep.Remind reminder
               && reminder.seq() == 0
-              && BoardRefusals.saysDeleted(reply.answer(), step.board())) {
+              && BoardRefusals.saysPurged(reply.answer())) {
             directoryRequests.submit(
                 new Command.Recall(reminder), clock.nanos() + timeoutNanos, answer);
           } else if (reply.answer().equals(BoardRefusals.earlierEra())) {

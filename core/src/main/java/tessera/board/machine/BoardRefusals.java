@@ -1,5 +1,6 @@
 package tessera.board.machine;
 
+import tessera.api.Comeback;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Answer.Refused;
@@ -248,16 +249,18 @@ public final class BoardRefusals {
 
   /** Backups leave such a board out. Other boards and clients must expect it to come back. */
   public static Answer writtenOff(String board) {
-    return new Answer.Invalid(
-        Answer.Invalid.Reason.NO_SUCH_BOARD,
-        "there is no board " + board + Answer.Invalid.MAY_RETURN);
+    return Comeback.LOST_SERVER.answer(
+        Answer.Invalid.Reason.NO_SUCH_BOARD, "there is no board " + board);
   }
 
-  /** Whether the answer to a request for that board says that it is gone for good. */
-  public static boolean saysDeleted(Answer given, String board) {
+  public static boolean saysWrittenOff(Answer given) {
+    return given instanceof Answer.Invalid invalid && invalid.comeback() == Comeback.LOST_SERVER;
+  }
+
+  /** Whether the answer to a request for a board says that it is gone for good. */
+  public static boolean saysPurged(Answer given) {
     return given instanceof Answer.Invalid invalid
         && invalid.reason() == Answer.Invalid.Reason.NO_SUCH_BOARD
-        && !invalid.isAboutDeletedBoard()
-        && !given.equals(writtenOff(board));
+        && invalid.comeback() == Comeback.NONE;
   }
 }

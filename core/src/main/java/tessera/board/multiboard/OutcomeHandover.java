@@ -78,7 +78,7 @@ public final class OutcomeHandover {
           if (isTaken) {
             last.clear();
           }
-          if (moves.isEmpty() || BoardRefusals.saysDeleted(given, other)) {
+          if (moves.isEmpty() || BoardRefusals.saysPurged(given)) {
             owed.remove(other);
           } else if (isTaken) {
             sendNext(other);

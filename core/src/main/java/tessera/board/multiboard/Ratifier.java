@@ -87,7 +87,7 @@ final class Ratifier {
         given -> {
           if (given.equals(decided.verdict())) {
             multicast(decided.commitOf(own), answer);
-          } else if (isFinal(given, vote.board())) {
+          } else if (isFinal(given)) {
             multicast(decided.revocationOf(own), answer);
           } else {
             answer.accept(
@@ -98,11 +98,11 @@ final class Ratifier {
   }
 
   /** Whether the voter has ended the hold, or is gone, or the era in which it voted is. */
-  private static boolean isFinal(Answer given, String voter) {
+  private static boolean isFinal(Answer given) {
     return given instanceof Answer.Verdict
         || given instanceof Answer.Reached
-        || BoardRefusals.saysDeleted(given, voter)
-        || given.equals(BoardRefusals.writtenOff(voter));
+        || BoardRefusals.saysPurged(given)
+        || BoardRefusals.saysWrittenOff(given);
   }
 
   private void multicast(MultiBoardStep step, Consumer<Answer> answer) {

@@ -150,12 +150,12 @@ public final class ReceiptCollector {
    * and need the decision, so a decider that is being deleted leaves that to the directory.
    */
   private long seqIn(Answer given, String voter) {
-    if (given.equals(BoardRefusals.writtenOff(voter))) {
+    if (BoardRefusals.saysWrittenOff(given)) {
       writtenOff.add(voter);
     }
     if (given instanceof Answer.Reached reached) {
       return reached.seq();
     }
-    return BoardRefusals.saysDeleted(given, voter) && board.isSealed() ? MultiBoardStep.NO_SEQ : 0;
+    return BoardRefusals.saysPurged(given) && board.isSealed() ? MultiBoardStep.NO_SEQ : 0;
   }
 }

@@ -40,17 +40,17 @@ public final class RejectionCheck {
       stepSender.send(
           new MultiBoardStep.Inquire(part.board(), edit.id(), edit.fingerprint()),
           INQUIRY_NANOS,
-          given -> onAnswer(part.board(), given));
+          this::onAnswer);
     }
   }
 
-  private void onAnswer(String voter, Answer given) {
+  private void onAnswer(Answer given) {
     if (given.equals(MultiBoardStep.Inquire.SETTLED)) {
       finding = finding == Finding.COMMITTED ? finding : Finding.SETTLED;
     } else if (given instanceof Answer.Reached) {
       finding = Finding.COMMITTED;
     } else if (finding == Finding.NOT_COMMITTED
-        && !BoardRefusals.saysDeleted(given, voter)
+        && !BoardRefusals.saysPurged(given)
         && !given.equals(Answer.Verdict.RELEASE)) {
       finding = Finding.SILENT_VOTER;
     }

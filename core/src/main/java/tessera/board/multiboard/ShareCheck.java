@@ -60,11 +60,11 @@ public final class ShareCheck {
   private void onAnswer(String voter, Answer given) {
     if (given instanceof Answer.Reached reached) {
       seqs.put(voter, reached.seq());
-    } else if (given.equals(BoardRefusals.writtenOff(voter))) {
+    } else if (BoardRefusals.saysWrittenOff(given)) {
       objection = BoardRefusals.partlyLost();
     } else if (given instanceof Answer.Invalid invalid && DISOWNED.contains(invalid.reason())) {
       objection = given;
-    } else if (objection == null && !BoardRefusals.saysDeleted(given, voter)) {
+    } else if (objection == null && !BoardRefusals.saysPurged(given)) {
       objection = BoardRefusals.unverifiedShare(voter);
     }
     countDown();

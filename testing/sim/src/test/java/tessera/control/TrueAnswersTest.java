@@ -55,7 +55,7 @@ final class TrueAnswersTest extends NorthScenario {
 
       int aborted = 0;
       for (int n = 9; n <= 24; n++) {
-        aborted += BoardRefusals.saysDeleted(ask(move.apply(n), D), voter) ? 0 : 1;
+        aborted += BoardRefusals.saysPurged(ask(move.apply(n), D)) ? 0 : 1;
         fleet.runFor(Duration.ofMillis(100));
       }
       assertThat(aborted).isLessThanOrEqualTo(1);
