@@ -68,7 +68,7 @@ test("what a user has no right to do says so, and leaves nothing behind", async 
   await expect(ines.button("Undo the edit")).toBeDisabled();
   await ines.page.keyboard.press("Escape");
 
-  await ines.button("Past, import and copy").click();
+  await ines.button("Past plans, import, export and copies").click();
   await ines.page.getByLabel("Try things out on a copy named").fill("unreadable");
   await ines.button("Copy…").click();
   await expect(ines.alert).toContainText("This can’t be done");

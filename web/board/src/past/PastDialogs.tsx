@@ -29,7 +29,7 @@ export function PastDialogs({ opened, session, view, onOpen, onUnseenFailure }: 
       <Preview
         proposed={opened.proposed}
         onBack={() => onOpen(opened.from)}
-        {...{ view, onClose, onUnseenFailure }}
+        {...{ session, view, onClose, onUnseenFailure }}
       />
     );
   if ("visit" in opened) {
