@@ -435,7 +435,8 @@ class CodecsTest {
                 List.of(new Report.SlowBoard("north", SOME)),
                 SOME,
                 SOME,
-                new Report.Reserve(40, new Report.Outlook(52, true), null)),
+                new Report.Reserve(40, new Report.Outlook(52, true), null),
+ SOME),
             new Report.StopCheck(
                 false,
                 1,

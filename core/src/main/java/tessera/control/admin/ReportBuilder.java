@@ -69,6 +69,8 @@ final class ReportBuilder {
     boolean areAllCopiesMade = StopCheck.areAllCopiesMade(directory, findings);
     List<ServerId> absentees =
         positions.stream().map(FleetPosition::id).filter(directory::isAbsentee).toList();
+    List<ServerId> removedAndUp =
+        answered.stream().map(Report.Vitals::server).filter(directory::isRemoved).distinct().toList();
     var slow = new SlowServers(analysis);
     return new Report.Fleet(
         self,
@@ -126,7 +128,8 @@ final class ReportBuilder {
         slow.boardsHeldUp(directory).limit(MAX_CHANGES_SHOWN).toList(),
         directory.awaitedServers().isEmpty() ? null : directory.awaitedServers(),
         absentees.isEmpty() ? null : absentees,
-        LoadForecast.of(directory, findings).reserve());
+        LoadForecast.of(directory, findings).reserve(),
+        removedAndUp.isEmpty() ? null : removedAndUp);
   }
 
   private static int replicasOn(

@@ -1,5 +1,6 @@
 package tessera.server.cli;
 
+import java.util.List;
 import java.net.URI;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -34,11 +35,7 @@ public final class PolicyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     ArrayNode servers = ServerPoll.get(remote, "/v1/policy", FIELDS);
-    // A removed server forwards requests for as long as it runs, which most no longer do.
-    ServerPoll.get(remote, removedServers(), "/v1/policy", FIELDS)
-        .valueStream()
-        .filter(server -> !server.has("trouble"))
-        .forEach(servers::add);
+    servers.addAll(removedThatMayRun());
     ObjectNode report = RemoteOptions.object().set("servers", servers);
     boolean agreed =
         servers.valueStream().allMatch(server -> troubleOf(server).isEmpty())
@@ -52,6 +49,26 @@ public final class PolicyCommand implements Callable<Integer> {
     }
     remote.show(report.put("agreed", agreed), PolicyCommand::print);
     return agreed ? 0 : 1;
+  }
+
+  /**
+   * A removed server forwards requests for as long as it runs, which most no longer do. One that
+   * this command cannot ask counts unless the cluster gets no answer from it either.
+   */
+  private List<JsonNode> removedThatMayRun() throws InterruptedException, ExecutionException {
+    List<JsonNode> rows =
+        ServerPoll.get(remote, removedServers(), "/v1/policy", FIELDS).valueStream().toList();
+    if (rows.stream().noneMatch(row -> row.has("trouble"))) {
+      return rows;
+    }
+    try {
+      List<JsonNode> running = remote.get("/v1/status").path("removedAndUp").valueStream().toList();
+      return rows.stream()
+          .filter(row -> !row.has("trouble") || running.contains(row.path("name")))
+          .toList();
+    } catch (StartupException unknown) {
+      return rows;
+    }
   }
 
   private Map<ServerId, URI> removedServers() throws InterruptedException {

@@ -178,6 +178,11 @@ final class PolicyTest {
     }
     assertThat(report(1)).contains("s4");
 
+    write("{'revoked': [{'subject': 'auditor'}]}", "s4");
+    Http auditor = via("s1", "--subject=auditor", "--admin");
+    Await.until("s4 turns the command away", () -> isRevoked(auditor, "s4"));
+    assertThat(report(1, "--token=" + auditor.token())).contains("s4");
+
     fourth.kill();
     report(0);
 
@@ -214,9 +219,13 @@ final class PolicyTest {
   }
 
   private String report(int exitCode) throws Exception {
+    return report(exitCode, "--secret-file=" + cluster.secret);
+  }
+
+  private String report(int exitCode, String credential) throws Exception {
     String url = "--url=http://" + cluster.server("s1").advertised;
     try (var command =
-        LaunchedProcess.in(cluster.dir, "policy", url, "--secret-file=" + cluster.secret)) {
+        LaunchedProcess.in(cluster.dir, "policy", url, credential)) {
       assertThat(command.exitCode()).as(command.out() + command.err()).isEqualTo(exitCode);
       return command.out();
     }
