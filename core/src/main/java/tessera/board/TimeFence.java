@@ -17,7 +17,8 @@ import tessera.runtime.Clock;
  *
  * <p>An edit is dated by the replica that sends it, and may be ordered much later. But it never
  * gets an earlier time than the board's, so no edit can follow the fence and precede the moment.
- * Readers share the one message that is under way.
+ * Readers share the one message that is under way. The sequencer also puts up a fence by itself,
+ * before an edit that has been held up on its way.
  */
 final class TimeFence {
   /** A client whose clock is this far ahead still means the present, and waits for its moment. */
@@ -31,6 +32,9 @@ final class TimeFence {
   private final Clock clock;
   private List<Reader> waiting = List.of();
 
+  /** The time of the last fence that this replica has put before a late message. */
+  private long precededMillis;
+
   private record Reader(long millis, long endNanos, Consumer<Answer> answer, Runnable action) {}
 
   TimeFence(Board board, BoardSender sender, Clock clock) {
@@ -42,6 +46,29 @@ final class TimeFence {
   /** Runs the action once the board's time is later than this, or else refuses. */
   void pass(long millis, Consumer<Answer> answer, Runnable action) {
     advance(new Reader(millis, clock.nanos() + PATIENCE_NANOS, answer, action));
+  }
+
+  static boolean isLate(long millis, long nowMillis) {
+    return millis > 0 && millis < nowMillis - CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /** Multicasts the present time and returns true, if the message would be dated much earlier. */
+  boolean precede(byte[] offered) {
+    if (!board.canTakeEdits() || board.isSealed() || !sender.hasRoom()) {
+      return false;
+    }
+    long sentMillis = BoardMessage.read(offered).timestamps().timeMillis();
+    long datedMillis = sentMillis > 0 ? Math.max(sentMillis, precededMillis) : 0;
+    if (!isLate(datedMillis, clock.wallMillis())) {
+      return false;
+    }
+    Timestamps now = board.timestamps();
+    if (!isLate(datedMillis, now.timeMillis())) {
+      return false; // Only this server's clock is ahead.
+    }
+    precededMillis = now.timeMillis();
+    sender.multicast(new BoardMessage.Forget(now), unused -> {});
+    return true;
   }
 
   private void advance(Reader reader) {

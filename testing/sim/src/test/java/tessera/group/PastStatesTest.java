@@ -103,15 +103,31 @@ final class PastStatesTest extends GroupScenario {
     assertThat(ask(E, then)).hasFieldOrPropertyWithValue("seq", 1L);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "an edit keeps the time at which its server first sent it",
-      withExceptions = Violation.class)
-  void anEditThatIsOrderedLateIsNotInAStateThatLackedIt() {
+  @ParameterizedTest
+  @ValueSource(strings = {"D", "F"})
+  void anEditThatIsOrderedLateIsNotInAStateThatLackedIt(String name) {
     begin(THREE);
     edit(1, 100);
+    ServerId sender = name.equals("D") ? D : F;
+    network.partition(List.of(sender));
+    attemptVia(sender);
+    assertLateEditIsNotInThePast();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the edit is logged with its time before the majority is lost",
+      withExceptions = Violation.class)
+  void neitherIsOneThatWaitedForAMajority() {
+    begin(THREE);
+    edit(1, 100);
+    network.partition(List.of(D));
     network.partition(List.of(F));
-    attemptVia(F);
+    attemptVia(D);
+    assertLateEditIsNotInThePast();
+  }
+
+  private void assertLateEditIsNotInThePast() {
     fleet.runFor(AGES);
     long millis = fleet.server(E).wallMillis() - 3_000;
     assertThat(board.seq()).isOne();

@@ -26,6 +26,17 @@ public interface Application extends DeliveryHints, MemoryHooks, CheckpointHooks
    */
   void onMessage(long position, byte[] message, long ticket);
 
+  /**
+   * Shows the sequencer another member's message just before it gets its position. The application
+   * may multicast and return true, and all that it has multicast then comes first. A message may
+   * have been under way for any time, and only here does anybody see that before it is logged.
+   *
+   * @param message which must not be changed
+   */
+  default boolean precede(byte[] message) {
+    return false;
+  }
+
   /** Returns the group's name for operators, or the empty string if it has none. */
   default String name() {
     return "";

@@ -1,5 +1,6 @@
 package tessera.group.membership;
 
+import java.util.function.Predicate;
 import java.util.function.LongSupplier;
 import tessera.group.api.GroupId;
 import tessera.group.message.ViewChangeMessage;
@@ -27,6 +28,7 @@ public record ReplicaComponents(
     DivergenceDetector divergenceDetector,
     StateTransferReceiver transferReceiver,
     LongSupplier progress,
+    Predicate<byte[]> precedes,
     StepPriority priority,
     SyncBatcher syncs,
     StepTrigger trigger) {
@@ -54,6 +56,7 @@ public record ReplicaComponents(
         barriers,
         divergenceDetector,
         transferReceiver,
+        precedes,
         syncs,
         trigger);
   }

@@ -1,5 +1,6 @@
 package tessera.group.order;
 
+import java.util.function.Predicate;
 import tessera.group.api.GroupId;
 import tessera.group.peer.SyncBatcher;
 import tessera.group.schedule.StepTrigger;
@@ -16,5 +17,6 @@ public record OrderingComponents(
     ReadBarriers barriers,
     DivergenceDetector divergenceDetector,
     StateTransferReceiver transferReceiver,
+    Predicate<byte[]> precedes,
     SyncBatcher syncs,
     StepTrigger trigger) {}

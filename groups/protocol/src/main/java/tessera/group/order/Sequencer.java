@@ -1,5 +1,6 @@
 package tessera.group.order;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 import static tessera.group.peer.Cursor.ANNOUNCED;
@@ -30,6 +31,7 @@ final class Sequencer {
   private final ViewMembers viewMembers;
   private final GroupLog groupLog;
   private final PendingMulticasts pendingMulticasts;
+  private final Predicate<byte[]> precedes;
   private final ThriftyQuorum quorum;
   private final SequencerBalancer.Tally tally;
   private final int batchBytes;
@@ -51,6 +53,7 @@ final class Sequencer {
     this.viewMembers = viewMembers;
     this.groupLog = components.groupLog();
     this.pendingMulticasts = components.pendingMulticasts();
+    this.precedes = components.precedes();
     this.quorum = new ThriftyQuorum(viewMembers, groupLog, components.trigger(), resources);
     this.tally = resources.balancer().tally(tokenLoad);
     this.batchBytes = resources.settings().orderBytes();
@@ -99,7 +102,13 @@ final class Sequencer {
       }
       offers = offers.isEmpty() ? null : offers;
     }
-    if (mayOrder && !pendingMulticasts.isEmpty()) {
+    if (mayOrder) {
+      orderOwn();
+    }
+  }
+
+  private void orderOwn() {
+    if (!pendingMulticasts.isEmpty()) {
       int own = viewMembers.own();
       long seq = Math.max(viewMembers.get(own, SENT_SEQ), pendingMulticasts.firstSeq() - 1);
       while (seq < pendingMulticasts.lastSeq()) {
@@ -179,6 +188,9 @@ final class Sequencer {
         holdsToken() && data.tokenPosition() == groupLog.tokenPosition(),
         "a message is ordered only in the turn that it was offered to");
     for (Multicast message : data.messages()) {
+      if (message.audience() == Multicast.Audience.APPLICATION && precedes.test(message.payload())) {
+        orderOwn();
+      }
       orderMessage(sender, message);
     }
   }
