@@ -23,6 +23,8 @@ x-server: &server
 x-settings: &settings
   TESSERA_SEEDS: s1:7400,s2:7400,s3:7400
   TESSERA_SECRET_FILE: /run/secrets/secret
+  # Its folder is mounted, since a mounted file would not show one that an editor has replaced.
+  TESSERA_POLICY: /etc/tessera/policy/policy.json
   TESSERA_URL: http://127.0.0.1:7400
   # The ports are published on loopback alone. Give the servers TLS before you change that.
   TESSERA_ALLOW_PLAINTEXT: "true"
@@ -32,17 +34,17 @@ services:
     <<: *server
     environment: {<<: *settings, TESSERA_NAME: s1, TESSERA_ADVERTISE: "s1:7400"}
     ports: ["127.0.0.1:7401:7400"]
-    volumes: ["s1:/var/lib/tessera", "s1-pin:/var/lib/tessera-pin"]
+    volumes: ["s1:/var/lib/tessera", "s1-pin:/var/lib/tessera-pin", "./policy:/etc/tessera/policy:ro"]
   s2:
     <<: *server
     environment: {<<: *settings, TESSERA_NAME: s2, TESSERA_ADVERTISE: "s2:7400"}
     ports: ["127.0.0.1:7402:7400"]
-    volumes: ["s2:/var/lib/tessera", "s2-pin:/var/lib/tessera-pin"]
+    volumes: ["s2:/var/lib/tessera", "s2-pin:/var/lib/tessera-pin", "./policy:/etc/tessera/policy:ro"]
   s3:
     <<: *server
     environment: {<<: *settings, TESSERA_NAME: s3, TESSERA_ADVERTISE: "s3:7400"}
     ports: ["127.0.0.1:7403:7400"]
-    volumes: ["s3:/var/lib/tessera", "s3-pin:/var/lib/tessera-pin"]
+    volumes: ["s3:/var/lib/tessera", "s3-pin:/var/lib/tessera-pin", "./policy:/etc/tessera/policy:ro"]
 
 volumes: {s1: {}, s2: {}, s3: {}, s1-pin: {}, s2-pin: {}, s3-pin: {}}
 

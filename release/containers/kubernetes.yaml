@@ -1,4 +1,4 @@
-# A cluster in three zones. docs/containers.md says which Secrets it needs, and how to found it.
+# A cluster in three zones. docs/containers.md says which Secrets and ConfigMaps it needs, and how to found it.
 apiVersion: v1
 kind: Service
 metadata:
@@ -96,6 +96,7 @@ spec:
             - {name: TESSERA_ADVERTISE, value: "$(TESSERA_NAME).$(DOMAIN):7400"}
             - {name: TESSERA_SEEDS, value: "tessera-0.$(DOMAIN):7400,tessera-1.$(DOMAIN):7400,tessera-2.$(DOMAIN):7400"}
             - {name: TESSERA_SECRET_FILE, value: /etc/tessera/secret/secret}
+            - {name: TESSERA_POLICY, value: /etc/tessera/policy/policy.json}
             - {name: TESSERA_TLS_CERT, value: /etc/tessera/tls/tls.crt}
             - {name: TESSERA_TLS_KEY, value: /etc/tessera/tls/tls.key}
             - {name: TESSERA_NOTICE, value: "5"}
@@ -120,11 +121,15 @@ spec:
             - {name: data, mountPath: /var/lib/tessera}
             - {name: pin, mountPath: /var/lib/tessera-pin}
             - {name: secret, mountPath: /etc/tessera/secret, readOnly: true}
+            - {name: policy, mountPath: /etc/tessera/policy, readOnly: true}
             - {name: tls, mountPath: /etc/tessera/tls, readOnly: true}
             - {name: tmp, mountPath: /tmp}
       volumes:
         - name: secret
           secret: {secretName: tessera-secret, defaultMode: 288}
+        # This file does not define it, or applying the file again would undo every revocation.
+        - name: policy
+          configMap: {name: tessera-policy}
         - name: tls
           secret: {secretName: tessera-tls, defaultMode: 288}
         - name: tmp
