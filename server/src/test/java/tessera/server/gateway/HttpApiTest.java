@@ -1,5 +1,7 @@
 package tessera.server.gateway;
 
+import tessera.board.machine.BoardRefusals;
+import tessera.api.Report;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,6 +59,23 @@ final class HttpApiTest {
     assertThat(new String(edit.parts().get(0).opsJson(), UTF_8))
         .isEqualTo("[{\"note\":\"é \\\" \\\\\",\"x\":1.50}]");
     assertThat(server.lastTimeoutMillis).isLessThanOrEqualTo(4_750);
+  }
+
+  @Test
+  void aChangedRetentionDoesNotPassOneReplicasOldestEditForTheBoards() throws Exception {
+    server.behaviour =
+        (request, reply) ->
+            reply.accept(
+                new Reply(
+                    request instanceof PastRequest.Reach
+                        ? BoardRefusals.lacksOldestEdits()
+                        : new Report.Retention("north", 7, 90),
+                    null));
+
+    var response = admin.send("PUT", "/v1/boards/north/retention", "{'retainDays':7}");
+
+    assertThat(response.code()).isEqualTo(504);
+    assertThat(response.text()).contains("is set").doesNotContain("oldestSeq");
   }
 
   @Test

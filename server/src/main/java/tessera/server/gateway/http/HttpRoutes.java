@@ -477,18 +477,23 @@ public final class HttpRoutes {
           message,
           set -> {
             if (set.answer() instanceof Report.Retention) {
-              showRetention(bearer.retention(message), set);
+              showRetention(bearer.retention(message));
             } else {
               respond(HttpResponses.of(set));
             }
           });
     }
 
-    /** The change has been made, so its own answer stands if the fuller one fails. */
-    private void showRetention(PastRequest.Reach request, Reply set) {
-      long timeoutMillis = RequestValidator.timeoutMillis(message()) / 10;
+    /** The change's own answer has only one replica's oldest edit. */
+    private void showRetention(PastRequest.Reach request) {
+      long timeoutMillis = RequestValidator.timeoutMillis(message()) / 2;
+      var unshown =
+          new Reply(
+              new Answer.Unknown("the retention is set, but a server that may have older edits is silent"),
+              null);
       Consumer<Reply> show =
-          full -> respond(HttpResponses.of(full.answer() instanceof Report.Retention ? full : set));
+          full ->
+              respond(HttpResponses.of(full.answer() instanceof Report.Retention ? full : unshown));
       charged(charge -> bridge.submit(request, timeoutMillis, charge, show));
     }
 
