@@ -27,6 +27,9 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   /** A watch that waits for the retry budget fails less often, so time also counts. */
   private static final long MILLIS_BEFORE_STALL = 2_000;
 
+  /** A hold that has not been reported after so long has ended. */
+  private static final long HOLD_REPORT_MILLIS = 2_000;
+
   private static final long PROBE_GAP_MILLIS = 1_000;
   private static final long SECOND_OPINION_NANOS = SECONDS.toNanos(10);
 
@@ -55,6 +58,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   private @Nullable BoardRead load;
 
   private int lostSnapshots;
+  private int holdReports;
   private String toldPending = NO_HOLDS;
 
   /** Whether the watcher has been given a snapshot or an edit. */
@@ -166,12 +170,22 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
       followsRoute = false;
       from.attach(board, this);
       queries.surveyWhenDue();
-      // The new server reports long-lived holds, but not the end of one that only the old server
-      // reported.
       if (!toldPending.equals(NO_HOLDS)) {
-        tellPending(NO_HOLDS);
+        clearUnlessReported(from);
       }
     }
+  }
+
+  /** A server soon reports the holds that last, but not the end of one that it has not reported. */
+  private void clearUnlessReported(ServerLink from) {
+    int asOf = ++holdReports;
+    pool.environment.schedule(
+        HOLD_REPORT_MILLIS,
+        () -> {
+          if (holdReports == asOf && from.equals(link) && !ended) {
+            tellPending(NO_HOLDS);
+          }
+        });
   }
 
   /** Nobody repeats a watch that has ended, so it asks for longer than other requests do. */
@@ -270,6 +284,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   }
 
   private void onSnapshot(ServerMessage state) {
+    holdReports++;
     toldPending = state.pending;
     boolean isOtherEra = era != null && !era.isEmpty() && !era.equals(state.era);
     era = state.era;
@@ -323,6 +338,7 @@ final class Subscription extends RetryingRequest implements ServerLink.Feed {
   }
 
   private void tellPending(String pending) {
+    holdReports++;
     toldPending = pending;
     tell(new Event.Pending(board, pending));
   }

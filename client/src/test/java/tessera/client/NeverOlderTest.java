@@ -40,6 +40,23 @@ final class NeverOlderTest {
   }
 
   @Test
+  void aWatchThatBeginsWithAReadDoesNotDenyAHoldThatLasts() {
+    var unused = session.edit(Edit.on("east", "[]"));
+    world.next().confirm("east", 7);
+    var events = new ArrayList<Event>();
+    session.watch("east", events::add);
+    world.next().answer("'board':'east','seq':8,'pending':[{'n':1}]");
+    Request watch = world.next();
+
+    watch.answer("'status':'ok'");
+    world.pass(400);
+    watch.socket().say("'type':'pending','board':'east','pending':[{'n':1}]");
+    world.pass(5_000);
+
+    assertThat(events).hasSize(2).doesNotContain(new Event.Pending("east", "[]"));
+  }
+
+  @Test
   void aResumedWatchDoesNotBeginWithAnOlderSnapshotEither() {
     var unused = session.edit(Edit.on("east", "[]"));
     world.next().confirm("east", 7);

@@ -123,6 +123,7 @@ final class WatchesTest {
     old.server.paused = true;
 
     world.next().answer("'status':'ok'");
+    world.pass(2_000);
 
     assertThat(told).containsExactly("Snapshot", "Pending");
   }
