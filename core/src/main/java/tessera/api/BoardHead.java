@@ -8,7 +8,7 @@ import tessera.base.Encoder;
  * shows nothing that the board has not told it itself.
  *
  * @param sinceSeq where {@code seq} last jumped to, or 0
- * @param bytes the heap that one replica takes
+ * @param bytes the heap that one replica's state and labels take, when that was last known
  */
 public record BoardHead(
     BoardHead.Trust trust, long seq, long sinceSeq, EraId era, long bytes, boolean isDeleted) {
@@ -20,12 +20,17 @@ public record BoardHead(
     BUSY,
     /** It comes from a follower, or from the survey before. */
     UNSURE,
-    /** No replica has answered, and the numbers mean nothing. */
+    /** No replica has answered, and only the bytes may mean something. */
     NONE
   }
 
   public static BoardHead unknown(boolean seemsDeleted) {
     return new BoardHead(Trust.NONE, 0, 0, EraId.FIRST, 0, seemsDeleted);
+  }
+
+  /** Returns the head of this board once it has fallen silent. A silence frees no quota. */
+  public BoardHead silent(boolean seemsDeleted) {
+    return new BoardHead(Trust.NONE, 0, 0, EraId.FIRST, bytes, seemsDeleted);
   }
 
   /** Returns the head of a board that has no copy left. Older servers take it for unknown. */

@@ -136,7 +136,7 @@ final class HeadReporter {
               board.seq(),
               board.jumps().lastEnd(),
               machine.eraId(),
-              board.memoryBytes(),
+              board.contentBytes(),
               board.isDeleted());
       boolean showsLabels = !labelled.isEmpty() && labelled.contains(group);
       return new Word(

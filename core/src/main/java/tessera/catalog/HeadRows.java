@@ -106,9 +106,12 @@ final class HeadRows {
       BoardHead head = disputed.contains(word.group()) ? word.head().unsure() : word.head();
       return rowAfter(former, board, head, word, false);
     }
-    return isLastRecent && former != null && former.head().isKnown() && !former.isCarriedOver()
+    if (former == null) {
+      return rowAfter(null, board, BoardHead.unknown(board.isNotedDeleted()), null, false);
+    }
+    return isLastRecent && former.head().isKnown() && !former.isCarriedOver()
         ? rowAfter(former, board, former.head().unsure(), former.word(), true)
-        : rowAfter(former, board, BoardHead.unknown(board.isNotedDeleted()), null, false);
+        : rowAfter(former, board, former.head().silent(board.isNotedDeleted()), null, false);
   }
 
   /** Returns the board's row in the last table. The names must be given in their order. */

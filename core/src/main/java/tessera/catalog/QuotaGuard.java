@@ -89,7 +89,7 @@ public final class QuotaGuard {
           if (answer instanceof Sums found) {
             setExceeded(
                 IntStream.range(0, limited.size())
-                    .filter(i -> isExceeded(limited.get(i), found.sums().get(i)))
+                    .filter(i -> found.sums().get(i).bytes() > limited.get(i).maxBytes())
                     .mapToObj(limited::get)
                     .toList());
           }
@@ -99,11 +99,6 @@ public final class QuotaGuard {
   /** The heads that the sums need exist only in a finalized cluster. */
   private List<Quota> inForce() {
     return mirror.directory().format() >= Formats.BOARD_MARKS ? quotas.get() : List.of();
-  }
-
-  /** A board that does not answer has not shrunk. */
-  private boolean isExceeded(Quota quota, Sums.Sum sum) {
-    return sum.bytes() > quota.maxBytes() || (sum.unavailable() > 0 && exceeded.contains(quota));
   }
 
   private void setExceeded(List<Quota> now) {

@@ -55,9 +55,6 @@ class QuotaTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every change of the equipment counts as growth",
-      withExceptions = Violation.class)
   void aFullBoardMayLoseABerth() {
     beginWithQuota();
     createFullBoard();
@@ -68,9 +65,6 @@ class QuotaTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a quota counts the outcomes that a board remembers for its clients",
-      withExceptions = Violation.class)
   void retimingsByManyClientsLeaveRoomForABooking() {
     beginWithQuota();
     var north = fleet.createBoard("north", D, E, F);
@@ -87,7 +81,6 @@ class QuotaTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "a silent board counts as empty", withExceptions = Violation.class)
   void aFullQuotaAdmitsNoBoardWhileItsLargeBoardIsSilent() {
     beginWithQuota();
     createFullBoard();
@@ -103,9 +96,6 @@ class QuotaTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a quota stays exceeded for as long as any of its boards is silent",
-      withExceptions = Violation.class)
   void aPurgeMakesRoomWhileAnEmptyBoardIsSilent() {
     beginWithQuota();
     var working = fleet.createBoard("north2", A, B, C);
