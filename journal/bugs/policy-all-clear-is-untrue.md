@@ -12,12 +12,8 @@ It took the fingerprint `none` for a file, and asked only the listed servers.
 
 ## Fix
 
-No file is a failure. Removed servers are asked too, and count if they answer. Most are gone for good, so their silence cannot be held against the policy. Having a removed server refuse all clients was rejected, since a removal must fail no edit.
+No file is a failure. Removed servers are asked too, and count if they answer. Most are gone for good, so the silence of one counts only if the cluster hears it, or cannot say. `status` asks them over the servers' own links, which they need to forward a request. Having a removed server refuse all clients was rejected, since a removal must fail no edit.
 
 ## Test
 
 `PolicyTest.thereIsNoAllClearBesideARemovedServerWithAnOldFileOrWithoutAnyFile`.
-
-## What is left
-
-A removed server that clients can reach, and the command cannot, is not seen.

@@ -21,7 +21,11 @@
 - A board that has neither its last edit nor that edit's time, other than through [a restore](../bugs/state-as-of-a-time-after-a-restore.md), is not fenced. Only its own time dates its state, so a fence would turn the answer into 410.
 - If the board's time is set back, later edits may still precede the moment. They have `timeUncertain`.
 
+## If nobody reads during the cut
+
+The late edit then kept its early time. The answer was stable, but had an edit that the board lacked at that moment. Only the sequencer sees a message before it is logged, so it shows each offered one to the board (`Application.precede`). If both the board's time and the message's are over 2 s old, the board first multicasts the present time.
+That costs one reading of the clock for each offered message, one parse for the first after a pause, and at most one more entry in 2 s.
+
 ## What is left
 
-If nobody reads during the cut, the late edit keeps its early time. The answer is then stable, but it has an edit that the board lacked at that moment.
-Mending that needs two more mechanisms, and neither was built. The sequencer would have to read the time of every offered message, and order a fresh one first. A returning sequencer would have to give up its own old messages, since nothing of its own can overtake them.
+An edit that its sequencer has logged keeps its time, however long the majority takes to follow. Nothing can be put before a logged entry, and dropping it would need a view change that knows it to be unconfirmed. The same goes for a sequencer's own message that has waited out a view change.

@@ -25,6 +25,11 @@ For a request without a revision, its server reads the present one. That is righ
 
 A first guess was to choose the revision as of the request's arrival, and so never refuse. But the arrival is estimated early, and the request would then yield to a change that had been confirmed before it.
 
+## An abandoned change can still win
+
+A change that its client has given up may land between a new one's read of the revision and its write. Both then name one revision, and the first stands. Two ways out were worked through, and neither was built.
+If the loser tried again with a new revision, a late copy would do so too. If each read gave a higher revision, the later request would always win, but every `GET` of a revision would be a write, and a plain request would still get its number only on arrival.
+
 ## Cost
 
 A library's change takes one more round trip, and each change is logged even if it alters nothing. A board keeps up to 64 entries, and the directory 1,024. The guard needs format 14. Before that, a server only refuses what has lain in its socket for 250 ms.

@@ -37,9 +37,11 @@ test("it blames a server that is slow now only for a recent edit", async ({ open
     const status = await (await route.fetch()).json();
     await route.fulfill({ json: { ...status, slow: ["s3"] } });
   });
-  await page.context().route(/edit-times/, (route) =>
-    route.fulfill({ json: { server: "s3", slowest: [slow("old", 240_000)] } }),
-  );
+  await page
+    .context()
+    .route(/edit-times/, (route) =>
+      route.fulfill({ json: { server: "s3", slowest: [slow("old", 240_000)] } }),
+    );
   await page.getByRole("link", { name: "Fleet" }).click();
   await expect(page.getByText("Slow", { exact: true }).first()).toBeVisible();
   const card = page.getByRole("region", { name: "Slowest edits" });
@@ -48,9 +50,11 @@ test("it blames a server that is slow now only for a recent edit", async ({ open
   await expect(card.getByRole("listitem").first()).toContainText("old");
   await expect(card).not.toContainText("s3 is slow");
 
-  await page.context().route(/edit-times/, (route) =>
-    route.fulfill({ json: { server: "s3", slowest: [slow("new", 1)] } }),
-  );
+  await page
+    .context()
+    .route(/edit-times/, (route) =>
+      route.fulfill({ json: { server: "s3", slowest: [slow("new", 1)] } }),
+    );
   await card.getByRole("button", { name: "Look again" }).click();
   await expect(card).toContainText("s3 is slow");
 });

@@ -1,5 +1,16 @@
 import { expect } from "@playwright/test";
-import { api, createBoard, createQuay, disturb, edit, hour, moveCall, SERVERS, tokenOf, tokenWith } from "./cluster.ts";
+import {
+  api,
+  createBoard,
+  createQuay,
+  disturb,
+  edit,
+  hour,
+  moveCall,
+  SERVERS,
+  tokenOf,
+  tokenWith,
+} from "./cluster.ts";
 import { test } from "./planner.ts";
 import { SocketProxy } from "./socket-proxy.ts";
 
@@ -21,8 +32,12 @@ test("a board is made although the first answer is lost", async ({ open }) => {
   await expect(admin.page).toHaveURL(/board=fresh/);
 });
 
-test("a search finds a field here, marks a copy, and says how other boards match", async ({ open }) => {
-  const own = await createBoard("sought", [{ ...gannet, vessel: "Gannet", fields: { imo: "9321483" } }]);
+test("a search finds a field here, marks a copy, and says how other boards match", async ({
+  open,
+}) => {
+  const own = await createBoard("sought", [
+    { ...gannet, vessel: "Gannet", fields: { imo: "9321483" } },
+  ]);
   const copy = await createBoard("sought-trial", [{ ...gannet, vessel: "MSC Skua" }]);
   await api("PATCH", `/v1/boards/${copy}/labels`, { copiedFrom: "sought@1" });
   const { page } = await open("ada", [own]);

@@ -77,7 +77,12 @@ export function BoardSettings({ board, session, onClose }: Props) {
               Value
               <input value={value} placeholder="rtm" onChange={(e) => setValue(e.target.value)} />
             </label>
-            <button type="submit" className="button" disabled={!mayLabel || !name.trim()} title={whyNotWritable(session, board)}>
+            <button
+              type="submit"
+              className="button"
+              disabled={!mayLabel || !name.trim()}
+              title={whyNotWritable(session, board)}
+            >
               Set the label
             </button>
           </div>

@@ -118,7 +118,7 @@ function Shown({ past, barred, ...props }: Omit<Props, "visit"> & { past: Past }
             type="button"
             className="button"
             disabled={barred !== undefined}
- title={barred}
+            title={barred}
             onClick={() =>
               props.onPropose({
                 title: `Undo edit ${undone.seq} of ${title}`,
@@ -134,7 +134,7 @@ function Shown({ past, barred, ...props }: Omit<Props, "visit"> & { past: Past }
           type="button"
           className="button"
           disabled={barred !== undefined}
- title={barred}
+          title={barred}
           onClick={() =>
             props.onPropose({
               title: `Put ${title} back to edit ${seq}`,

@@ -81,7 +81,7 @@ export function PlanTools({ board, session, onVisit, onPropose, onClose }: Props
             type="file"
             accept=".csv,.tsv,.txt,text/csv"
             disabled={!session.mayWrite(id)}
- title={whyNotWritable(session, id)}
+            title={whyNotWritable(session, id)}
             onChange={({ target }) => upload(target.files?.[0])}
           />
         </label>
@@ -119,7 +119,7 @@ export function PlanTools({ board, session, onVisit, onPropose, onClose }: Props
             type="button"
             className="button"
             disabled={!session.mayWrite(source.board)}
- title={whyNotWritable(session, source.board)}
+            title={whyNotWritable(session, source.board)}
             onClick={() =>
               onPropose({
                 title: `Apply the changes of ${title} to ${titleOf(source.board)}`,

@@ -159,7 +159,9 @@ function Prepared({
           <button
             type="button"
             className={needsForce ? "button danger" : "button primary"}
-            disabled={isSending || Boolean(obstacle) || differences.length + quayChanges.length === 0}
+            disabled={
+              isSending || Boolean(obstacle) || differences.length + quayChanges.length === 0
+            }
             onClick={send}
           >
             {isSending ? "Saving…" : needsForce ? `${proposed.action} anyway` : proposed.action}

@@ -105,7 +105,10 @@ export function Pane({ board, editor, session, active, onActivate, onSwitch, onC
         {onClose && <IconButton icon={X} label={`Close ${title}`} onClick={onClose} />}
       </header>
       {status.kind === "stalled" && !unauthorized && (
-        <Stalled isAlone={status.reason === "unreachable" && servers.length === 0} waiting={shown.pending.length} />
+        <Stalled
+          isAlone={status.reason === "unreachable" && servers.length === 0}
+          waiting={shown.pending.length}
+        />
       )}
       {status.kind === "failed" ? (
         <EmptyState
@@ -199,10 +202,8 @@ function Stalled({ isAlone, waiting }: { isAlone: boolean; waiting: number }) {
     <p className="notice warn banner" role="status">
       <Unplug size={16} />
       <span>
-        <b>
-          {isAlone ? "No server answers." : "Cut off from this board’s majority."}
-        </b>{" "}
-        The plan is read-only and may be out of date. It resumes by itself
+        <b>{isAlone ? "No server answers." : "Cut off from this board’s majority."}</b> The plan is
+        read-only and may be out of date. It resumes by itself
         {waiting > 0 ? `, and keeps your ${count(waiting, "pending edit")} until then.` : "."}
       </span>
     </p>

@@ -25,7 +25,9 @@ interface Rights {
 /** Says why the user cannot change these boards, if that is so. */
 export function whyNotWritable(session: Session, ...boards: string[]): string | undefined {
   const barred = boards.filter((board) => !session.mayWrite(board));
-  return barred.length > 0 ? `Your sign-in has no right to write ${barred.join(" or ")}` : undefined;
+  return barred.length > 0
+    ? `Your sign-in has no right to write ${barred.join(" or ")}`
+    : undefined;
 }
 
 export function setting(name: string): string {

@@ -72,7 +72,9 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Unknown unknown) {
       out.choice(Kind.UNKNOWN).string(unknown.message());
     } else if (answer instanceof Answer.Invalid invalid) {
-      out.choice(Kind.INVALID).choice(invalid.reason()).string(invalid.comeback().encode(invalid.message()));
+      out.choice(Kind.INVALID)
+          .choice(invalid.reason())
+          .string(invalid.comeback().encode(invalid.message()));
     } else if (answer instanceof CatalogAnswer catalog) {
       catalog.write(out.choice(Kind.CATALOG));
     } else if (answer instanceof Answer.Found found && found.snapshot().facts() != null) {

@@ -166,8 +166,7 @@ final class HistoryBackup {
 
   /** A board that is deleted or sealed, or has lost its name, serves no history any more. */
   private void onFailure(Answer answer) {
-    boolean hasNone =
-        BoardRefusals.saysPurged(answer) || answer.equals(BoardRefusals.sealed());
+    boolean hasNone = BoardRefusals.saysPurged(answer) || answer.equals(BoardRefusals.sealed());
     finish(false, !hasNone);
   }
 

@@ -133,8 +133,7 @@ final class MarkChange {
   }
 
   private static boolean canOnlyBePurged(Answer failure, String board) {
-    return failure.equals(BoardRefusals.keptCopy(board))
-        || BoardRefusals.saysWrittenOff(failure);
+    return failure.equals(BoardRefusals.keptCopy(board)) || BoardRefusals.saysWrittenOff(failure);
   }
 
   private void onSet(Answer given) {

@@ -200,8 +200,7 @@ public final class BoardLocationCache {
           },
           failure -> {
             refreshing.remove(board);
-            if (failure instanceof Answer.Invalid
-                && !BoardRefusals.saysWrittenOff(failure)) {
+            if (failure instanceof Answer.Invalid && !BoardRefusals.saysWrittenOff(failure)) {
               ifMissing.run();
             }
           });

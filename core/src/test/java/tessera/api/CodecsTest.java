@@ -436,7 +436,7 @@ class CodecsTest {
                 SOME,
                 SOME,
                 new Report.Reserve(40, new Report.Outlook(52, true), null),
- SOME),
+                SOME),
             new Report.StopCheck(
                 false,
                 1,

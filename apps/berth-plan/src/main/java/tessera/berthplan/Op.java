@@ -23,7 +23,9 @@ sealed interface Op {
 
   default boolean hasText() {
     if (this instanceof Equip equip) {
-      return !equip.addBerths().isEmpty() || !equip.addCranes().isEmpty() || equip.timeZone() != null;
+      return !equip.addBerths().isEmpty()
+          || !equip.addCranes().isEmpty()
+          || equip.timeZone() != null;
     }
     return this instanceof Amend amend ? amend.set().hasText() : !(this instanceof Cancel);
   }

@@ -1,9 +1,9 @@
 package tessera.board.machine;
 
-import tessera.api.Comeback;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.Answer.Refused;
+import tessera.api.Comeback;
 import tessera.api.MultiBoardStep;
 import tessera.app.Rejection;
 import tessera.base.Formats;

@@ -70,7 +70,11 @@ final class ReportBuilder {
     List<ServerId> absentees =
         positions.stream().map(FleetPosition::id).filter(directory::isAbsentee).toList();
     List<ServerId> removedAndUp =
-        answered.stream().map(Report.Vitals::server).filter(directory::isRemoved).distinct().toList();
+        answered.stream()
+            .map(Report.Vitals::server)
+            .filter(directory::isRemoved)
+            .distinct()
+            .toList();
     var slow = new SlowServers(analysis);
     return new Report.Fleet(
         self,

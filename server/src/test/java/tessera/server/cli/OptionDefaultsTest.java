@@ -75,7 +75,8 @@ final class OptionDefaultsTest {
 
   @Test
   void theArchivesExampleIsSound() {
-    assertThat(flagsIn("../release/tessera.conf")).contains("--name=s1", "--seeds=10.0.2.1:7400", "--policy=/etc/tessera/policy.json");
+    assertThat(flagsIn("../release/tessera.conf"))
+        .contains("--name=s1", "--seeds=10.0.2.1:7400", "--policy=/etc/tessera/policy.json");
   }
 
   private List<String> flagsIn(String file) {

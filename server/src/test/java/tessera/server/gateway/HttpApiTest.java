@@ -1,7 +1,5 @@
 package tessera.server.gateway;
 
-import tessera.board.machine.BoardRefusals;
-import tessera.api.Report;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,8 +25,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Answer;
 import tessera.api.PastRequest;
 import tessera.api.Reply;
+import tessera.api.Report;
 import tessera.api.Request;
 import tessera.app.StateHash;
+import tessera.board.machine.BoardRefusals;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.json.ClientRequest;
 import tessera.server.testing.Await;

@@ -224,8 +224,7 @@ final class PolicyTest {
 
   private String report(int exitCode, String credential) throws Exception {
     String url = "--url=http://" + cluster.server("s1").advertised;
-    try (var command =
-        LaunchedProcess.in(cluster.dir, "policy", url, credential)) {
+    try (var command = LaunchedProcess.in(cluster.dir, "policy", url, credential)) {
       assertThat(command.exitCode()).as(command.out() + command.err()).isEqualTo(exitCode);
       return command.out();
     }

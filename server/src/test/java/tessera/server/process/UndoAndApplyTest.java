@@ -1,7 +1,5 @@
 package tessera.server.process;
 
-import tessera.testing.BrokenPromise;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,7 +21,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.server.testing.Http;
+import tessera.testing.BrokenPromise;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that change a board by a preview, beside a colleague who edits it too. */

@@ -25,6 +25,7 @@ import tessera.sim.fleet.SimulatedBoard;
 import tessera.sim.fleet.SimulatedClient;
 import tessera.sim.fleet.SimulatedFleet;
 import tessera.sim.fleet.Submission;
+import tessera.sim.world.SimulatedServer;
 
 /** Tests what a quota of bytes counts, and what it refuses. */
 class QuotaTest extends FleetScenario {
@@ -112,12 +113,44 @@ class QuotaTest extends FleetScenario {
     Violation.require(answer instanceof Answer.Confirmed, "a purge makes room", "%s", answer);
   }
 
+  @Test
+  @ExpectedToFail(value = "a keeper's sizes are in memory", withExceptions = Violation.class)
+  void aSilentBoardCountsOnAServerThatHasRestartedSince() {
+    beginWithQuota();
+    createFullBoard();
+    fleet.crash(E, F);
+    fleet.restart(A);
+    fleet.runFor(UNTIL_SUMMED);
+    useQuotaOn(fleet.server(A));
+    fleet.runFor(UNTIL_SUMMED);
+
+    Answer answer = answerTo(fleet.attemptBoard("north3", List.of(A, B, C)).creation());
+
+    Violation.require(
+        !(answer instanceof Answer.Created), "a full quota admits no board", "%s", answer);
+  }
+
+  @Test
+  @ExpectedToFail(value = "every new text counts as growth", withExceptions = Violation.class)
+  void aFullBoardMayLoseANote() {
+    beginWithQuota();
+    createFullBoard();
+
+    Answer answer = editNorth("run", Ops.annotate("c0", 1));
+
+    Violation.require(answer instanceof Answer.Confirmed, "a full board may shrink", "%s", answer);
+  }
+
   private void beginWithQuota() {
     // The checkers know nothing of quotas.
     fleet = SimulatedFleet.unchecked(1, FleetLayout.of(7));
     fleet.foundCluster();
+    fleet.servers().forEach(QuotaTest::useQuotaOn);
+  }
+
+  private static void useQuotaOn(SimulatedServer server) {
     var quotas = List.of(new Quota("north*", Quota.UNLIMITED, MAX_BYTES, Quota.UNLIMITED));
-    fleet.servers().forEach(it -> it.inNextTurn(0, () -> it.node(0).useQuotas(() -> quotas)));
+    server.inNextTurn(0, () -> server.node(0).useQuotas(() -> quotas));
   }
 
   /** Passes the quota with one edit, and returns once the servers refuse a further booking. */

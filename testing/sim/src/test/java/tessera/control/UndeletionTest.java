@@ -31,6 +31,7 @@ import tessera.api.Event;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
 import tessera.sim.fleet.SimulatedBoard;
@@ -165,6 +166,29 @@ class UndeletionTest extends FleetScenario {
     ask(deletion, D);
 
     assertThat(isNotedDeleted()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both name the same revision, and the first to be ordered stands",
+      withExceptions = Violation.class)
+  void anAbandonedChangeDoesNotBeatOneThatIsUnderWay() {
+    begin(1, 7);
+    fleet.createBoard("north", D, E, F);
+    var changes = new ArrayList<Request>();
+    for (String port : List.of("abandoned", "wanted")) {
+      var change = new CatalogRequest.Relabel("north", Map.of("port", port), List.of());
+      var read =
+          (CatalogAnswer.Revision)
+              ask(new CatalogRequest.ReadRevision("north", change.settings()), D);
+      changes.add(new CatalogRequest.Configure(read.number(), change));
+    }
+
+    ask(changes.get(0), D);
+    var shown = (CatalogAnswer.Marks) ask(changes.get(1), D);
+
+    Violation.require(
+        shown.marks().labels().containsValue("wanted"), "the later change wins", "%s", shown);
   }
 
   @Test

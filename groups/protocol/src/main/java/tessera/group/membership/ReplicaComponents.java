@@ -1,7 +1,7 @@
 package tessera.group.membership;
 
-import java.util.function.Predicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import tessera.group.api.GroupId;
 import tessera.group.message.ViewChangeMessage;
 import tessera.group.message.Viewstamp;

@@ -1,6 +1,5 @@
 package tessera.group.order;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static tessera.base.Invariants.invariant;
 import static tessera.group.peer.Cursor.ANNOUNCED;
@@ -8,6 +7,7 @@ import static tessera.group.peer.Cursor.SENT_SEQ;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Prefetch;
 import tessera.group.message.LogEntry;
@@ -188,7 +188,8 @@ final class Sequencer {
         holdsToken() && data.tokenPosition() == groupLog.tokenPosition(),
         "a message is ordered only in the turn that it was offered to");
     for (Multicast message : data.messages()) {
-      if (message.audience() == Multicast.Audience.APPLICATION && precedes.test(message.payload())) {
+      if (message.audience() == Multicast.Audience.APPLICATION
+          && precedes.test(message.payload())) {
         orderOwn();
       }
       orderMessage(sender, message);

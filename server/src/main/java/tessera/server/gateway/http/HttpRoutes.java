@@ -489,7 +489,8 @@ public final class HttpRoutes {
       long timeoutMillis = RequestValidator.timeoutMillis(message()) / 2;
       var unshown =
           new Reply(
-              new Answer.Unknown("the retention is set, but a server that may have older edits is silent"),
+              new Answer.Unknown(
+                  "the retention is set, but a server that may have older edits is silent"),
               null);
       Consumer<Reply> show =
           full ->
