@@ -12,6 +12,8 @@ Found by an independent test of the page as a new user, and by one of its fixes.
 | "No server answers" stayed after two servers were back. | A board keeps the first reason for which it stalled. | The page says that only while it has no connection. |
 | Fleet blamed an edit from minutes ago on a server that is slow now. | It did not look at the edit's time. | It blames only edits of the last 15 s. |
 
+A ship that was found on a closed board could also stay out of sight, if its chart was drawn a frame after the board had been read. `catalog.spec.ts` showed that once on a loaded machine. The page now waits for the chart.
+
 ## Test
 
 `true-statements.spec.ts` and `slow-edits.spec.ts`.

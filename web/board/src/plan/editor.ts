@@ -87,19 +87,25 @@ export function useEditor(
   const [, onStacksChanged] = useReducer((changes: number) => changes + 1, 0);
 
   const [own] = useState(() => new WeakSet<Edit>());
-  const [revealed, setRevealed] = useState<{ board: string; call: Call }>();
+  const [revealed, setRevealed] = useState<{ board: string; call: Call; framesLeft: number }>();
 
   const report = (failure: Notice) => setFailures((earlier) => [...earlier, failure]);
 
   const canEdit = (board: PlanBoard) => session.mayWrite(board.id) && !board.current().readOnly;
 
   /** Scrolls as little as brings the call into sight. */
-  const reveal = (board: string, call: Call) => setRevealed({ board, call });
+  const reveal = (board: string, call: Call) => setRevealed({ board, call, framesLeft: 60 });
 
   // A panel that opens with the call narrows the chart, so the chart is measured after that.
   useLayoutEffect(() => {
-    const surface = revealed && surfaces.get(revealed.board);
-    if (!revealed || !surface) return;
+    if (!revealed?.framesLeft) return;
+    const surface = surfaces.get(revealed.board);
+    if (!surface) {
+      // A board that has just been read may be drawn a frame later.
+      const again = { ...revealed, framesLeft: revealed.framesLeft - 1 };
+      const frame = requestAnimationFrame(() => setRevealed(again));
+      return () => cancelAnimationFrame(frame);
+    }
     const { call } = revealed;
     const { frame, lanes, water } = surface;
     const width = frame.getBoundingClientRect().right - water.getBoundingClientRect().left;
@@ -116,6 +122,7 @@ export function useEditor(
     ) {
       frame.scrollTop = top;
     }
+    return undefined;
   }, [revealed, surfaces]);
 
   const bringBack = useCallback(
