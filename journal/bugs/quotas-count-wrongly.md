@@ -12,7 +12,7 @@ A board's bytes included its outcomes. A silent board counted as empty, so a sec
 
 ## Fix
 
-A board's bytes are those of its state and labels. A keeper carries a silent board's bytes from survey to survey, and the second rule is gone. An `equip` that only removes is no growth.
+A board's bytes are those of its state and labels. A keeper carries a silent board's bytes from survey to survey, a replica without a majority tells its size, and the second rule is gone. An `equip` that only removes is no growth.
 
 ## Test
 
@@ -20,4 +20,4 @@ A board's bytes are those of its state and labels. A keeper carries a silent boa
 
 ## What is left
 
-A keeper that has started since a board fell silent counts it as empty. A stalled replica could tell its size, but a survey takes every word for a sign that the board is available. An edit that shortens a text still counts as growth.
+A keeper counts a board as empty if none of its servers has run since that keeper's first survey. Refusing all growth on such a doubt would let any dead board lock its quota again. An edit that shortens a text still counts as growth.

@@ -25,11 +25,11 @@ public record BoardHead(
   }
 
   public static BoardHead unknown(boolean seemsDeleted) {
-    return new BoardHead(Trust.NONE, 0, 0, EraId.FIRST, 0, seemsDeleted);
+    return unknown(seemsDeleted, 0);
   }
 
-  /** Returns the head of this board once it has fallen silent. A silence frees no quota. */
-  public BoardHead silent(boolean seemsDeleted) {
+  /** Returns the head of a silent board of this size. A silence frees no quota. */
+  public static BoardHead unknown(boolean seemsDeleted, long bytes) {
     return new BoardHead(Trust.NONE, 0, 0, EraId.FIRST, bytes, seemsDeleted);
   }
 

@@ -90,8 +90,10 @@ final class HeadReporter {
     } else if (!isLed) {
       group.onWanted();
     }
-    if (!board.canTakeEdits() || board.isSealed() || group.isFrozen()) {
+    if (board.isSealed() || group.isFrozen()) {
       return null;
+    } else if (!board.canTakeEdits()) {
+      return board.tellsSizeWhileStalled() ? Trust.NONE : null;
     } else if (!isLed) {
       return Trust.UNSURE;
     }
@@ -146,7 +148,7 @@ final class HeadReporter {
           machine.labelsDigest(),
           machine.marksBytes(),
           showsLabels ? board.marks().labels() : Map.of(),
-          scans.isEmpty() ? List.of() : hitsOn(board));
+          scans.isEmpty() || trust == Trust.NONE ? List.of() : hitsOn(board));
     }
 
     private List<Integer> hitsOn(Board board) {

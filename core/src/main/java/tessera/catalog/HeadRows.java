@@ -35,6 +35,9 @@ final class HeadRows {
   private final LabelCache labels;
   private final Map<Integer, Word> byGroup;
 
+  /** These words tell only their boards' sizes. */
+  private final Map<Integer, Word> ofStalled = new HashMap<>();
+
   /** The groups for which two replicas claim to be the sequencer. */
   private final Set<Integer> disputed = new HashSet<>();
 
@@ -71,7 +74,7 @@ final class HeadRows {
       for (int left = 4 * SLICE; left > 0 && words.hasNext(); left--) {
         Word word = words.next();
         labels.learnFrom(word);
-        byGroup.merge(word.group(), word, this::better);
+        (word.head().isKnown() ? byGroup : ofStalled).merge(word.group(), word, this::better);
       }
       return true;
     }
@@ -106,12 +109,15 @@ final class HeadRows {
       BoardHead head = disputed.contains(word.group()) ? word.head().unsure() : word.head();
       return rowAfter(former, board, head, word, false);
     }
-    if (former == null) {
-      return rowAfter(null, board, BoardHead.unknown(board.isNotedDeleted()), null, false);
+    if (isLastRecent && former != null && former.head().isKnown() && !former.isCarriedOver()) {
+      return rowAfter(former, board, former.head().unsure(), former.word(), true);
     }
-    return isLastRecent && former.head().isKnown() && !former.isCarriedOver()
-        ? rowAfter(former, board, former.head().unsure(), former.word(), true)
-        : rowAfter(former, board, former.head().silent(board.isNotedDeleted()), null, false);
+    Word stalled = ofStalled.get(board.group().number());
+    long bytes =
+        Math.max(
+            former == null ? 0 : former.head().bytes(),
+            stalled == null ? 0 : stalled.head().bytes());
+    return rowAfter(former, board, BoardHead.unknown(board.isNotedDeleted(), bytes), null, false);
   }
 
   /** Returns the board's row in the last table. The names must be given in their order. */

@@ -181,6 +181,9 @@ public final class Formats {
   /** A board orders and remembers an empty revert, and the rejection of another era's version. */
   public static final int ORDERED_OUTCOMES = 14;
 
+  /** A replica that has no majority tells a survey its size. */
+  public static final int SIZES_OF_STALLED = 14;
+
   /** A vote, and the outcome of a multi-board edit, can name a deletion or a quota. */
   public static final int NAMED_OBSTACLES = 14;
 

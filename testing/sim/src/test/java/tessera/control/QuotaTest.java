@@ -18,6 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.api.Answer;
 import tessera.api.Quota;
 import tessera.api.Request;
+import tessera.base.ServerId;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -114,14 +115,22 @@ class QuotaTest extends FleetScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "a keeper's sizes are in memory", withExceptions = Violation.class)
-  void aSilentBoardCountsOnAServerThatHasRestartedSince() {
-    beginWithQuota();
-    createFullBoard();
-    fleet.crash(E, F);
-    fleet.restart(A);
+  void aQuotaThatIsSetWhileABoardHasNoMajorityCountsThatBoard() {
+    assertNoBoardIsAdmittedByAQuotaSetAfterACrashOf(E, F);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no running server knows its size", withExceptions = Violation.class)
+  void soDoesOneThatIsSetWhileAllOfItsServersAreDown() {
+    assertNoBoardIsAdmittedByAQuotaSetAfterACrashOf(D, E, F);
+  }
+
+  private void assertNoBoardIsAdmittedByAQuotaSetAfterACrashOf(ServerId... down) {
+    beginWithoutQuota();
+    createLargeBoard();
+    fleet.crash(down);
     fleet.runFor(UNTIL_SUMMED);
-    useQuotaOn(fleet.server(A));
+    useQuota();
     fleet.runFor(UNTIL_SUMMED);
 
     Answer answer = answerTo(fleet.attemptBoard("north3", List.of(A, B, C)).creation());
@@ -142,27 +151,38 @@ class QuotaTest extends FleetScenario {
   }
 
   private void beginWithQuota() {
+    beginWithoutQuota();
+    useQuota();
+  }
+
+  private void beginWithoutQuota() {
     // The checkers know nothing of quotas.
     fleet = SimulatedFleet.unchecked(1, FleetLayout.of(7));
     fleet.foundCluster();
-    fleet.servers().forEach(QuotaTest::useQuotaOn);
   }
 
-  private static void useQuotaOn(SimulatedServer server) {
+  private void useQuota() {
     var quotas = List.of(new Quota("north*", Quota.UNLIMITED, MAX_BYTES, Quota.UNLIMITED));
-    server.inNextTurn(0, () -> server.node(0).useQuotas(() -> quotas));
+    fleet.servers().stream()
+        .filter(SimulatedServer::isUp)
+        .forEach(it -> it.inNextTurn(0, () -> it.node(0).useQuotas(() -> quotas)));
   }
 
   /** Passes the quota with one edit, and returns once the servers refuse a further booking. */
   private SimulatedBoard createFullBoard() {
+    var north = createLargeBoard();
+    fleet.runFor(UNTIL_SUMMED);
+    assertThat(answerTo(once().submit(north, booking()))).matches(QuotaTest::isOverloaded);
+    return north;
+  }
+
+  private SimulatedBoard createLargeBoard() {
     var north = fleet.createBoard("north", D, E, F);
     apply(
         north,
         IntStream.range(0, 40)
             .mapToObj(i -> Ops.book("c" + i, "B1", i, i + 1) + "," + Ops.annotate("c" + i, 4_000))
             .toArray(String[]::new));
-    fleet.runFor(UNTIL_SUMMED);
-    assertThat(answerTo(once().submit(north, booking()))).matches(QuotaTest::isOverloaded);
     return north;
   }
 
