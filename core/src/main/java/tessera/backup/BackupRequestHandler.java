@@ -131,7 +131,15 @@ public final class BackupRequestHandler {
                 ? MILLISECONDS.toSeconds(wallMillis)
                 : null),
         deadlineNanos,
-        outcome -> answer.accept(toAnswer(DirectoryApp.NAME, outcome)));
+        outcome ->
+            answer.accept(
+                outcome instanceof Answer.Confirmed && request.isTrial() && isFencedAfterRestore()
+                    ? new Report.Accepted("this cluster is a trial, and stays fenced")
+                    : toAnswer(DirectoryApp.NAME, outcome)));
+  }
+
+  private boolean isFencedAfterRestore() {
+    return !mirror.directory().isRestoring() && !mirror.directory().fence().rivals().isEmpty();
   }
 
   private Answer toAnswer(String board, Answer outcome) {

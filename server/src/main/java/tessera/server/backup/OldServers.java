@@ -20,6 +20,14 @@ import tessera.base.ClusterId;
  * the old ones, so that no token goes to an address which may be a stranger's by now.
  */
 public final class OldServers {
+  /** Which of the two clusters a {@link #succeed} has left fenced. */
+  public enum Fenced {
+    NEITHER,
+    OLD,
+    /** Its restore had ended, and it has now been declared a trial. */
+    NEW
+  }
+
   private static final int MAX_NAMED = 5;
   private static final long POLL_MILLIS = 200;
 
@@ -43,20 +51,19 @@ public final class OldServers {
     }
   }
 
-  /**
-   * Tells the new cluster where they are. If it replaces them, waits for those that answer, and
-   * returns true.
-   */
-  public boolean succeed(HttpCluster cluster, boolean replaces, boolean isTrial, Duration patience)
+  /** Tells the new cluster where they are. If it replaces them, waits for those that answer. */
+  public Fenced succeed(HttpCluster cluster, boolean replaces, boolean isTrial, Duration patience)
       throws InterruptedException {
     Answer answer = ask(cluster, new BackupRequest.Succeed(source, replaces, addresses, isTrial));
     if (isTooOld(answer) && (replaces || isTrial)) {
       String flag = replaces ? "--replace" : "--trial";
       throw new BackupException(flag + " needs servers of this release, in its format");
+    } else if (answer instanceof Report.Accepted) {
+      return Fenced.NEW;
     } else if (isTooOld(answer)
         || !BackupException.expect(Answer.Created.class, answer, "the directory").fresh()
         || !replaces) {
-      return false;
+      return Fenced.NEITHER;
     }
     Instant deadline = Instant.now().plus(patience);
     for (var left = findUnfenced(cluster); !left.isEmpty(); left = findUnfenced(cluster)) {
@@ -67,7 +74,7 @@ public final class OldServers {
       }
       Thread.sleep(POLL_MILLIS);
     }
-    return true;
+    return Fenced.OLD;
   }
 
   /** Returns those of the first batch that has any. Servers of an earlier release find none. */

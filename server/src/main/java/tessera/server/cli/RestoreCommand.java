@@ -38,6 +38,8 @@ final class RestoreCommand implements Callable<Integer> {
   private static final int FEWEST_SERVERS = 3;
   private static final long STEADY_MILLIS = 2_000;
   private static final String END = "/v1/init?restored=1";
+  private static final String GIVES_WAY =
+      "This cluster was restored before, and is now a trial. It stays fenced, and stops fencing the old cluster as soon as they are in touch.";
   private static final String STAYS_FENCED =
       "The old cluster stays fenced, although this restore has failed. Run this again to finish it. If the new cluster has never served, you can instead start its servers on empty folders, which lets the old one serve again.";
 
@@ -116,15 +118,19 @@ final class RestoreCommand implements Callable<Integer> {
               () -> keepsSeqs ? begin : begin + "&clock=" + System.currentTimeMillis(),
               "",
               Duration.ZERO);
-      boolean hasFenced;
+      OldServers.Fenced fenced;
       try (HttpCluster entrance = options.connectToEntrance(remote)) {
-        hasFenced = old.succeed(entrance, replaces, isTrial, options.patience());
+        fenced = old.succeed(entrance, replaces, isTrial, options.patience());
+      }
+      if (fenced == OldServers.Fenced.NEW) {
+        remote.say(RemoteOptions.object().put("fenced", true), GIVES_WAY);
+        return 0;
       }
       try {
         awaitServers();
         report(restore(rehearsal, idOf(backup.id(), leftOut)), archive.manifest());
       } catch (BackupException | StartupException e) {
-        if (hasFenced) {
+        if (fenced == OldServers.Fenced.OLD) {
           System.err.println(STAYS_FENCED);
         }
         throw e;

@@ -204,6 +204,49 @@ class BackupRestoreTest {
     }
   }
 
+  @Test
+  void repeatingARestoreAsATrialLetsTheOldClusterServeAgain(@TempDir Path dir) throws Exception {
+    String file = dir.resolve("fleet.backup").toString();
+    try (var old = new ProcessCluster(Files.createDirectory(dir.resolve("old")), 3);
+        var fresh =
+            new ProcessCluster(
+                Files.createDirectory(dir.resolve("new")), 3, Files.readString(old.secret))) {
+      old.found();
+      Http http = old.server("s2").http;
+      assertThat(http.insist("PUT", "/v1/boards/b0", SETTINGS).code()).isIn(200, 201);
+      succeed(run(old, "backup", file));
+      for (int i = 0; i < 3; i++) {
+        old.servers.get(i).kill();
+        fresh.servers.get(i).start();
+      }
+      succeed(run(fresh, "restore", file, "--servers=3"));
+      Http restored = fresh.server("s2").http;
+      String edit = "{'client':'new','n':1,'boards':{'b0':[{'op':'equip','addBerths':['added']}]}}";
+      assertThat(restored.insist("POST", "/v1/edits", edit).code()).isEqualTo(200);
+      for (ProcessCluster.Server server : old.servers) {
+        server.start();
+      }
+      for (ProcessCluster.Server server :
+          Stream.concat(old.servers.stream(), fresh.servers.stream()).toList()) {
+        Await.until("it is fenced", () -> isFenced(server.http));
+      }
+
+      succeed(run(fresh, "restore", file, "--servers=3", "--trial", "--wait=15"));
+
+      assertThat(http.insist("GET", "/v1/boards/b0", "").code()).isEqualTo(200);
+      assertThat(restored.send("GET", "/v1/boards/b0", "").field("message")).contains("fenced");
+    }
+  }
+
+  private static boolean isFenced(Http http) throws Exception {
+    try {
+      Http.Response read = http.send("GET", "/v1/boards/b0", "");
+      return read.code() == 503 && read.field("message").contains("is fenced");
+    } catch (IOException notStarted) {
+      return false;
+    }
+  }
+
   private static String historiesOn(Http http) throws Exception {
     var pages = new StringBuilder();
     for (int board = 0; board < BOARDS; board++) {
