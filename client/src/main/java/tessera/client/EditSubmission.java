@@ -1,5 +1,6 @@
 package tessera.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collections;
@@ -64,6 +65,7 @@ final class EditSubmission extends RetryingRequest {
   private @Nullable SendWindow<EditSubmission> window;
 
   private long sentNanos;
+  private long attemptMillis = ATTEMPT_MILLIS;
 
   /** For each board, a seq from before the first attempt, at which a history search can start. */
   private final long[] seqsBefore;
@@ -156,6 +158,7 @@ final class EditSubmission extends RetryingRequest {
 
   void sendEarly(ServerLink link, long follows) {
     earlyDoubts++;
+    attemptMillis = attemptMillisOn(link);
     early = new EarlyAttempt(this, link, follows);
     link.send(early);
   }
@@ -201,10 +204,16 @@ final class EditSubmission extends RetryingRequest {
       link.refreshTime(isFresh -> onTimeAfterSleep(link, isFresh));
       return;
     }
+    attemptMillis = attemptMillisOn(link);
     super.sendOn(link);
     if (mayBeFollowed()) {
       edits.pipelineOf(board).onFirstSent(link);
     }
+  }
+
+  private long attemptMillisOn(ServerLink link) {
+    boolean mayQueue = pool.patienceNanos >= MILLISECONDS.toNanos(BUSY_ATTEMPT_MILLIS);
+    return mayQueue && link.isBusy() ? BUSY_ATTEMPT_MILLIS : ATTEMPT_MILLIS;
   }
 
   private void onTimeAfterSleep(ServerLink link, boolean isFresh) {
@@ -314,7 +323,7 @@ final class EditSubmission extends RetryingRequest {
         + ",\"sentIn\":\""
         + sentIn
         + '"'
-        + (edit.isRevert() ? "" : ",\"timeoutMs\":" + ATTEMPT_MILLIS)
+        + (edit.isRevert() ? "" : ",\"timeoutMs\":" + attemptMillis)
         + edit.fields()
         + '}';
   }

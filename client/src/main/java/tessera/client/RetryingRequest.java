@@ -11,6 +11,12 @@ abstract class RetryingRequest implements ServerLink.Call {
   static final long ATTEMPT_MILLIS = 2_000;
 
   /**
+   * The same for an edit at a busy server. No other would be quicker, so the edit keeps its place
+   * in the queue, and a resend would only add to the work.
+   */
+  static final long BUSY_ATTEMPT_MILLIS = 10_000;
+
+  /**
    * This allows for an uplink of 8 kbit/s, or up to three times that for text that is not ASCII.
    */
   static final long MAX_MILLIS_PER_CHAR = 1;
@@ -162,7 +168,7 @@ abstract class RetryingRequest implements ServerLink.Call {
       case "in_doubt" -> followHint(setback); // Every server would say the same.
       case "overloaded" -> {
         // One refusal may be a burst. After a second, another member may have more room.
-        if (setbacks() > 0) {
+        if (setbacks() > 0 && !link.isBusy()) {
           pool.routes.leaveOverloaded(board, link.server(), nowNanos);
         }
         followHint(setback);

@@ -123,7 +123,7 @@ public final class AdmissionQueue {
   public void submit(Request.Edit edit, long deadlineNanos, Consumer<Reply> reply) {
     Subject subject = subjectOf(edit);
     Board board = boards.computeIfAbsent(edit.parts().get(0).board(), Board::new);
-    subject.detector.onOffered(clock.nanos());
+    subject.detector.onOffered(clock.nanos(), deadlineNanos);
     boolean hasBecomeOverloaded = subject.detector.isOverloaded() && overloaded.add(subject);
     if (!subject.detector.isOverloaded() && !overloaded.isEmpty()) {
       overloaded.remove(subject);

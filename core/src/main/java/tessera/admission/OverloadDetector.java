@@ -18,6 +18,12 @@ final class OverloadDetector {
   /** A level queue varies by chance, so an excess of less than one part in this many is ignored. */
   private static final int TOLERANCE = 16;
 
+  /**
+   * A client that allows an edit more than the API's default would rather wait than be refused, and
+   * would only send it again. Such edits are no excess, though the queue's limits apply to them.
+   */
+  private static final long USUAL_TIMEOUT_NANOS = MILLISECONDS.toNanos(5_000);
+
   private static final int MIN_RETRY_MILLIS = 100;
   private static final int MAX_RETRY_MILLIS = 1_000;
 
@@ -35,12 +41,14 @@ final class OverloadDetector {
     this.intervalEndNanos = nowNanos + INTERVAL_NANOS;
   }
 
-  void onOffered(long nowNanos) {
+  void onOffered(long nowNanos, long deadlineNanos) {
     if (nowNanos >= intervalEndNanos) {
       endInterval();
       intervalEndNanos = nowNanos + INTERVAL_NANOS;
     }
-    offered++;
+    if (deadlineNanos - nowNanos <= USUAL_TIMEOUT_NANOS) {
+      offered++;
+    }
   }
 
   /** Counts edits that were refused before they reached the queue. */

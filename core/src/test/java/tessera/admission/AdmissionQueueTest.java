@@ -185,6 +185,39 @@ final class AdmissionQueueTest {
     assertThat(ines.refused).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"5000, true", "10000, false"})
+  void secondsOfLowCapacityRefuseOnlyClientsThatWouldRatherNotWait(
+      int timeoutMillis, boolean isRefused) {
+    Subject planners = fixture.subject("planners", boards("b", 100));
+    planners.timeoutMillis = timeoutMillis;
+    planners.perMilli = CAPACITY - 1;
+    fixture.pass(1_000);
+
+    fixture.capacity = CAPACITY / 2;
+    fixture.pass(4_000);
+    fixture.capacity = CAPACITY;
+    fixture.pass(20_000);
+
+    assertThat(planners.refused > 0).isEqualTo(isRefused);
+    assertThat(planners.confirmed + planners.refused).isGreaterThan(24_900 * planners.perMilli);
+  }
+
+  @Test
+  void aFloodThatWouldRatherWaitDoesNotHoldUpAnotherSubject() {
+    Subject greedy = fixture.subject("greedy", boards("b", 30));
+    greedy.timeoutMillis = 10_000;
+    greedy.perMilli = 3 * CAPACITY;
+    ines.perMilli = 1;
+
+    settleAndMeasureASecond(8_000);
+
+    assertThat(greedy.confirmed + ines.confirmed).isBetween(9_900, 10_100);
+    assertThat(fixture.metrics.value("edits_waiting")).isLessThan(DEFAULT.maxWaiting() * 2L / 3);
+    assertThat(ines.refused).isZero();
+    assertThat(ines.slowestMillis).isLessThan(600);
+  }
+
   @Test
   void aLongQueueOfClientsWhoWaitForTheirAnswersIsNotRefused() {
     ines.send(15_000);
