@@ -146,6 +146,10 @@ final class Faults {
           }
         };
       }
+      case STOP -> {
+        cluster.stopInOrder(name);
+        yield () -> cluster.start(name);
+      }
       case ADD -> {
         cluster.addOnePerZone();
         yield this::printServers;

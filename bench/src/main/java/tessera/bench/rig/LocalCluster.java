@@ -200,13 +200,17 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Restarts a server as an operator would: it sends SIGTERM, starts it, and waits for /readyz. */
   public void restartInOrder(String name) throws IOException, InterruptedException {
-    Process process = requireNonNull(processes.get(name));
+    stopInOrder(name);
+    start(name);
+    awaitReady();
+  }
+
+  public void stopInOrder(String name) throws IOException, InterruptedException {
+    Process process = requireNonNull(processes.remove(name));
     process.destroy();
     if (process.waitFor() != 0) {
       throw new IOException(name + " did not stop in order; see the logs in " + logs());
     }
-    start(name);
-    awaitReady();
   }
 
   private void awaitReady() throws IOException, InterruptedException {

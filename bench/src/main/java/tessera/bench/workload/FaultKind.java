@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum FaultKind {
   NONE(""),
   KILL("killed"),
+  STOP("stopped cleanly"),
   WIPE("killed and wiped"),
   ZONE("killed with its zone"),
   PAUSE("paused"),

@@ -33,6 +33,18 @@ final class ManyIdleBoardsTest extends GroupScenario {
     assertThat(countOn(F, Status.MEMBER)).isEqualTo(BOARDS);
   }
 
+  /** A server with many boards can take this long to restart. */
+  @Test
+  void aSilentServerLeavesOnlyAFewViewsInTheFirstSecondAfterItIsGivenUp() {
+    fleet.crash(F);
+
+    fleet.runFor(ofSeconds(16));
+
+    assertThat(idle)
+        .filteredOn(it -> it.on(D).replica().group().view().members().size() == 2)
+        .hasSizeBetween(1, BOARDS / 10);
+  }
+
   @Test
   void afterALossOfPowerABoardThatIsAskedForComesBackFirst() {
     board.roster().forEach(fleet::crash);
