@@ -44,9 +44,9 @@ record FeedTimes(Map<URI, Map<String, Double>> byServer) {
     String surveys = "board_surveys";
     return String.format(
         Locale.ROOT,
-        "  a page waited %.0f ms for news, %.0f for its turn and %.0f for %.0f reads, of which %.1f"
-            + " were late and %.1f failed at their relay; a survey took %.0f ms, and missed %.0f"
-            + " boards; %d servers counted",
+        "  a page waited %s ms for news, %s for its turn and %s for %s reads, of which %s were late"
+            + " and %s bypassed their relay; a survey took %s ms, and missed %s boards; %d servers"
+            + " counted",
         mean(sums, "changes_heads_millis", pages),
         mean(sums, "changes_queue_millis", pages),
         mean(sums, "changes_read_millis", pages),
@@ -58,9 +58,10 @@ record FeedTimes(Map<URI, Map<String, Double>> byServer) {
         byServer.keySet().stream().filter(before.byServer::containsKey).count());
   }
 
-  /** Gives NaN for servers that lack these metrics. */
-  private static double mean(Map<String, Double> sums, String sum, String count) {
-    return sums.getOrDefault("tessera_" + sum + "_total", Double.NaN)
-        / sums.getOrDefault("tessera_" + count + "_total", Double.NaN);
+  /** Gives a dash if nothing was counted. */
+  private static String mean(Map<String, Double> sums, String sum, String count) {
+    double total = sums.getOrDefault("tessera_" + sum + "_total", 0.0);
+    double times = sums.getOrDefault("tessera_" + count + "_total", 0.0);
+    return times > 0 ? String.valueOf(Math.round(total / times)) : "-";
   }
 }
