@@ -36,6 +36,11 @@ final class ElectionPolicy {
   /** The same delay on a slow server, which hears late of a sound one's proposal. */
   private static final long SLOW_STAGGER_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * The same if it is fully busy too. That proposal may then wait for seconds in its own socket.
+   */
+  private static final long BUSY_STAGGER_NANOS = SECONDS.toNanos(5);
+
   /** How long a server that has been late waits for a member that reaches no majority. */
   private static final long ISOLATION_NANOS = SECONDS.toNanos(5);
 
@@ -147,7 +152,7 @@ final class ElectionPolicy {
 
   private long staggerBehind(GroupPeer better) {
     if (peers.self().isSlow() && !better.isSlow() && !isIsolated(better)) {
-      return SLOW_STAGGER_NANOS;
+      return peers.self().isFullyBusy() ? BUSY_STAGGER_NANOS : SLOW_STAGGER_NANOS;
     }
     return wasHighPriority ? STAGGER_NANOS : LOW_PRIORITY_STAGGER_NANOS;
   }

@@ -240,6 +240,11 @@ public final class GroupPeer implements Links.Source {
     return neighbour.hasRoom() && !memberStatus.lacksMemory() && !memberStatus.lacksDisk();
   }
 
+  /** Whether its event loop has had no time to spare over the last second or so. */
+  public boolean isFullyBusy() {
+    return neighbour.isFullyBusy();
+  }
+
   /** See {@link Liveness#hasFullStore}. */
   public boolean hasFullStore() {
     return neighbour.hasFullStore();

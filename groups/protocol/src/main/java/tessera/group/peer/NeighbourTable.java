@@ -228,6 +228,10 @@ public final class NeighbourTable {
       return slow && server.equals(self.server()) && liveness.isShedding();
     }
 
+    boolean isFullyBusy() {
+      return liveness.vitals(server).isFull();
+    }
+
     boolean hasRoom() {
       return room;
     }
