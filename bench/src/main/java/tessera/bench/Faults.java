@@ -177,6 +177,12 @@ final class Faults {
           FaultInjector.limitCpu(cluster.pid(name), share * calmRate(name, "cpu_seconds_total"));
       case NARROW ->
           FaultInjector.narrow(cluster.url(name), Math.round(share * calmBytesReceived()));
+      case CHOKE, CHOKE_IN, CHOKE_OUT ->
+          FaultInjector.choke(
+              cluster.url(name),
+              Math.round(share * calmBytesReceived()),
+              /* inwards= */ fault.harm() != FaultKind.CHOKE_OUT,
+              /* outwards= */ fault.harm() != FaultKind.CHOKE_IN);
     };
   }
 

@@ -283,11 +283,12 @@ final class ConnectionPool implements ServerLink.Owner {
       return 0;
     }
     long nowNanos = environment.nanos();
-    boolean mayRefuse =
-        link.hasRefusedLately()
-            || link.server().seemsCutOff(nowNanos)
-            || link.server().isShunned(nowNanos);
-    return (mayRefuse ? 1 : 3) + (routingTable.holds(link.server(), board) ? 1 : 0);
+    // A refusal comes at once, whereas a request may be stuck for seconds behind a narrow link.
+    if (link.server().isShunned(nowNanos)) {
+      return 1;
+    }
+    boolean mayRefuse = link.hasRefusedLately() || link.server().seemsCutOff(nowNanos);
+    return (mayRefuse ? 2 : 4) + (routingTable.holds(link.server(), board) ? 1 : 0);
   }
 
   private ServerLink connect(ServerHealth server) {

@@ -186,7 +186,10 @@ public final class Router {
         rpcServer.onGone(peer);
       }
     } else if (monitoredServers.isSlow(peer)) {
-      // Its open calls go on. Ending them would send their work to the fleet a second time.
+      // Ending its calls sends their work to the fleet a second time, so it takes more than a lag.
+      if (liveness.isChoked(peer)) {
+        calls.onDown(peer);
+      }
       remoteFeeds.onLost(peer);
     }
   }

@@ -1,6 +1,7 @@
 package tessera.bench.rig;
 
 import java.io.IOException;
+import java.net.NetworkInterface;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,9 @@ public final class FaultInjector {
   private static final long QUOTA_MICROS = 1_000;
 
   private static final long MAX_PERIOD_MICROS = 1_000_000;
+
+  /** What a choked link passes at once, beyond the largest packet. */
+  private static final int BURST_BYTES = 8 << 10;
 
   private FaultInjector() {}
 
@@ -77,6 +81,28 @@ public final class FaultInjector {
   /** Drops the server's incoming datagrams beyond this rate, like a switch with a slow port. */
   public static InjectedFault narrow(URI server, long bytesPerSecond) throws IOException {
     return drop(to(List.of(server)) + " limit rate over " + bytesPerSecond + " bytes/second");
+  }
+
+  /**
+   * Puts the server's datagrams and connections behind a queue of 50 ms that drains at this rate.
+   * It takes over the loopback device's queueing discipline, and fails if another program has set
+   * one.
+   */
+  public static InjectedFault choke(
+      URI server, long bytesPerSecond, boolean inwards, boolean outwards) throws IOException {
+    String queue =
+        " && tc class add dev lo parent 1: classid 1:%1$d htb rate 100gbit quantum 60000"
+            + " && tc qdisc add dev lo parent 1:%1$d tbf rate ${2}bps latency 50ms burst $3"
+            + " && tc filter add dev lo parent 1: protocol ip u32 match ip %2$s $1 0xffff"
+            + " flowid 1:%1$d";
+    return InjectedFault.inject(
+        "tc qdisc add dev lo root handle 1: htb && added=1"
+            + (inwards ? queue.formatted(1, "dport") : "")
+            + (outwards ? queue.formatted(2, "sport") : ""),
+        "[[ -z $added ]] || tc qdisc del dev lo root",
+        Integer.toString(server.getPort()),
+        Long.toString(bytesPerSecond),
+        Integer.toString(NetworkInterface.getByName("lo").getMTU() + BURST_BYTES));
   }
 
   private static String to(List<URI> servers) {

@@ -64,6 +64,9 @@ public final class Formats {
   /** A berth plan says "held" instead of "full" if its holds may free the room. */
   public static final int ROOM_OF_HOLDS = 12;
 
+  /** Heartbeats say which links are jammed, and whether their sender's own link is too narrow. */
+  public static final int JAM_REPORTS = 14;
+
   /** A berth plan records the names that pass to another berth or crane. */
   public static final int REUSED_NAMES = 13;
 

@@ -22,6 +22,10 @@ final class CongestionWindow {
   private static final int MAX_BYTES = 512 << 10;
 
   private static final double DECREASE = 0.7;
+
+  /** Two losses in quick succession reach this. */
+  private static final double NOTABLE_LOSS_RATE = 0.025;
+
   private static final double HEAVY_LOSS_RATE = 0.15;
 
   /**
@@ -72,6 +76,15 @@ final class CongestionWindow {
   /** Returns whether the window is full, or the datagrams that it admits are being lost. */
   boolean isCongested() {
     return !hasRoom() || (inFlightBytes > 0 && isLossHeavy());
+  }
+
+  /** Works like {@link #hasLostRecently}, but presumes nothing of a new link. */
+  boolean hasSeenLoss() {
+    return lossRate > INITIAL_LOSS_RATE;
+  }
+
+  boolean isLossy() {
+    return lossRate >= NOTABLE_LOSS_RATE;
   }
 
   boolean isLossHeavy() {

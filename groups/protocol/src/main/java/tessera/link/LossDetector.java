@@ -93,6 +93,10 @@ final class LossDetector {
     return rtt.queueingNanos();
   }
 
+  long leastRoundTripNanos() {
+    return rtt.leastNanos();
+  }
+
   long highestAcked() {
     return highestAcked;
   }

@@ -38,6 +38,10 @@ final class RttEstimator {
     return smoothedNanos;
   }
 
+  long leastNanos() {
+    return leastNanos;
+  }
+
   Distance distance() {
     return sampled ? Distance.of(leastNanos) : Distance.UNKNOWN;
   }

@@ -13,6 +13,7 @@ import tessera.base.Encoder;
  * @param complains whether the recipient has long been behind with the data that the sender has for
  *     it
  * @param headroom see {@link Liveness#announceHeadroom}
+ * @param jams is always clear before {@link tessera.base.Formats#JAM_REPORTS}
  * @param vitals null before {@link tessera.base.Formats#VITALS}
  * @param unreached null before that format too, and in an outage
  */
@@ -28,6 +29,7 @@ record Heartbeat(
     Pace pace,
     boolean complains,
     long headroom,
+    JamReport jams,
     @Nullable Vitals vitals,
     @Nullable Unreached unreached) {
 
@@ -55,6 +57,7 @@ record Heartbeat(
 
   static Heartbeat read(byte[] signal) {
     var in = new Decoder(signal);
+    long word;
     return new Heartbeat(
         in.choice(KINDS),
         in.number(),
@@ -66,7 +69,8 @@ record Heartbeat(
         in.number(),
         in.choice(PACES),
         in.flag(),
-        in.number(),
+        JamReport.removedFrom(word = in.number()),
+        JamReport.in(word),
         in.remaining() == 0 ? null : new Vitals(in.int31(), in.int31(), in.int31()),
         in.remaining() == 0 ? null : Unreached.read(in));
   }
@@ -84,7 +88,7 @@ record Heartbeat(
             .number(load)
             .choice(pace)
             .flag(complains)
-            .number(headroom);
+            .number(jams.addedTo(headroom));
     if (vitals != null) {
       out.number(vitals.busyPercent()).number(vitals.diskMillis()).number(vitals.stolenPercent());
       if (unreached != null) {

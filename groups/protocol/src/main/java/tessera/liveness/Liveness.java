@@ -12,6 +12,9 @@ import tessera.base.ServerId;
  * case the answer reflects its disk.
  */
 public interface Liveness {
+  /** A time long past. See {@link #contactEndNanos}. */
+  long NO_CONTACT = Long.MIN_VALUE / 2;
+
   /** A server's state as seen from here. */
   enum Verdict {
     /** The server is not monitored, or has not been monitored for long enough. */
@@ -40,6 +43,15 @@ public interface Liveness {
   Verdict verdict(ServerId server);
 
   /**
+   * Returns until when a suspect may be merely late, since it has lately said that it hears this
+   * server. That comes soon enough after a partition for a minority to refuse edits within two
+   * seconds. Listeners are told when contact resumes, but not when it ends.
+   */
+  default long contactEndNanos(ServerId server) {
+    return NO_CONTACT;
+  }
+
+  /**
    * Returns whether the server is not slow and has been alive for a time that doubles with each
    * recent flap.
    */
@@ -57,6 +69,14 @@ public interface Liveness {
    * has. One that is only recovering from a failure keeps what little it has left.
    */
   default boolean isShedding() {
+    return false;
+  }
+
+  /**
+   * Returns whether the server is slow because its link has become too narrow. Its messages may
+   * then wait for any time, so others take its work without waiting for it to be handed over.
+   */
+  default boolean isChoked(ServerId server) {
     return false;
   }
 
@@ -182,8 +202,8 @@ public interface Liveness {
   OptionalLong nanos(ServerId server);
 
   /**
-   * Adds a listener for each change in a server's verdict, steadiness, slowness or disk space
-   * status.
+   * Adds a listener for each change in a server's verdict, steadiness, slowness, choking or disk
+   * space status.
    */
   void addListener(Consumer<ServerId> listener);
 }

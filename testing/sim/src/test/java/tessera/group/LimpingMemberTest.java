@@ -38,6 +38,48 @@ final class LimpingMemberTest extends GroupScenario {
   }
 
   @Test
+  void itsBoardRefusesNothingWhileItStandsStillForASecond() {
+    begin(THREE);
+    fleet.crash(F);
+    fleet.runFor(ofSeconds(4));
+
+    fleet.pause(E);
+    fleet.runFor(ofMillis(600));
+    var edit = attemptVia(D);
+    fleet.runFor(ofMillis(600));
+    assertThat(fleet.server(D).metric("suspicions_total")).as("of F and of E").isEqualTo(2);
+    fleet.resume(E);
+    fleet.runFor(ofMillis(100));
+
+    assertThat(edit.isConfirmed()).isTrue();
+    assertThat(count(D, VIEWS_PROPOSED) + count(E, VIEWS_PROPOSED)).isZero();
+    recover();
+  }
+
+  @Test
+  void itsBoardStillRefusesWithinTwoSecondsOfLosingIt() {
+    assertStallsAfter(() -> network.cut(D, E));
+  }
+
+  @Test
+  void alsoIfItOnlyStopsHearing() {
+    assertStallsAfter(() -> network.cutOneWay(D, E));
+  }
+
+  private void assertStallsAfter(Runnable cut) {
+    begin(THREE);
+    fleet.crash(F);
+    fleet.runFor(ofSeconds(4));
+
+    cut.run();
+    fleet.runFor(ofMillis(1_800));
+
+    assertThat(board.on(D).status()).isEqualTo(Group.Status.STALLED);
+    assertThat(board.on(E).status()).isEqualTo(Group.Status.STALLED);
+    recover();
+  }
+
+  @Test
   void aViewChangeOutlastsItsPause() {
     assertOneProposalAlthoughPaused(E);
   }

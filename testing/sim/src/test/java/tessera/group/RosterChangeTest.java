@@ -189,7 +189,10 @@ final class RosterChangeTest extends GroupScenario {
     confirmVia(D);
 
     fleet.runFor(Duration.ofSeconds(60));
-    assertThat(count(D, VIEWS_PROPOSED)).isLessThanOrEqualTo(proposed + 1);
+    assertThat(count(D, VIEWS_PROPOSED))
+        .as("one drops F, and one takes E back once its link is free")
+        .isLessThanOrEqualTo(proposed + 2);
+    assertThat(board.hasView(D, E, C)).isTrue();
     confirmVia(D);
     recover();
   }

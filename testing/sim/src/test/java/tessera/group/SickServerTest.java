@@ -90,7 +90,7 @@ final class SickServerTest extends GroupScenario {
     saturated = fleet.serverIds();
     keepBusy(ofSeconds(4), 10);
 
-    network.narrow(D, 40_000);
+    List.of(E, F).forEach(from -> network.delay(from, D, 250 * MILLIS));
     for (int second = 0; second < 4; second++) {
       keepBusyVia(List.of(E, F), ofSeconds(1), 3_900);
       assertThat(fleet.server(D).metric("slow")).isZero();
@@ -99,6 +99,19 @@ final class SickServerTest extends GroupScenario {
     saturated = List.of(D);
     keepBusyVia(List.of(E, F), ofSeconds(3), 3_900);
     assertThat(fleet.server(D).metric("slow")).isOne();
+  }
+
+  @Test
+  void aServerWhoseLinkIsNarrowShedsItsWorkHoweverBusyTheOthersAre() {
+    begin(THREE);
+    confirmVia(D, book("aurora", "B1", 0, 10));
+    saturated = fleet.serverIds();
+    keepBusy(ofSeconds(4), 10);
+
+    network.narrow(D, 40_000);
+    keepBusyVia(List.of(E, F), ofMillis(1_500), 3_900);
+
+    assertThat(board.hasSequencer(E) || board.hasSequencer(F)).isTrue();
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Answer;
 import tessera.api.Command;
 import tessera.base.ServerId;
+import tessera.group.api.Group;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.SimulatedClient;
 import tessera.sim.fleet.SimulatedFleet;
@@ -49,8 +50,36 @@ final class SlowServerTest extends GroupScenario {
 
     network.heal();
     fleet.runUntil(() -> board.hasSequencer(D));
-    assertThat(count(VIEWS_INSTALLED)).isEqualTo(views);
+    assertThat(count(VIEWS_INSTALLED))
+        .as("each member installs its return")
+        .isLessThanOrEqualTo(views + 3);
     recover();
+  }
+
+  @Test
+  void aBoardThatNeedsItKeepsItAndChangesNoView() {
+    begin(THREE);
+    var busy = fleet.createBoard("busy", D, A, B);
+    fleet.crash(F);
+    fleet.runFor(ofSeconds(2));
+    long views = count(E, VIEWS_INSTALLED);
+
+    network.narrow(D, NARROW_BYTES);
+    for (int i = 0; i < 300; i++) {
+      for (ServerId via : List.of(A, B)) {
+        fleet
+            .planner("crew")
+            .via(via)
+            .withAttempts(1)
+            .submit(busy, book("c" + via + i, "B1", 0, 10), annotate("c" + via + i, 3_900));
+      }
+      fleet.runFor(GAP);
+    }
+
+    assertThat(busy.hasSequencer(A) || busy.hasSequencer(B)).isTrue();
+    assertThat(board.on(E).status()).isEqualTo(Group.Status.MEMBER);
+    confirmVia(E);
+    assertThat(count(E, VIEWS_INSTALLED)).isEqualTo(views);
   }
 
   @Test

@@ -104,6 +104,7 @@ public final class MembershipProtocol implements MembershipPhase.Next {
   }
 
   public void step() {
+    peers.review();
     reconfiguration.step();
     if (phase instanceof WorkingPhase working) {
       working.review();

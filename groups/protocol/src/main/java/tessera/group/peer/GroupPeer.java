@@ -64,6 +64,7 @@ public final class GroupPeer implements Links.Source {
   private MemberStatus memberStatus;
   private boolean isHeard;
   private boolean isEstranged;
+  private Liveness.@Nullable Verdict ownVerdict;
 
   /** The latest proposal that gave up waiting for that process. */
   private long unansweredProposal = Long.MAX_VALUE;
@@ -163,7 +164,7 @@ public final class GroupPeer implements Links.Source {
   }
 
   public boolean isAlive() {
-    return !isClosed && !isEstranged && neighbour.verdict() == Liveness.Verdict.ALIVE;
+    return !isClosed && !isEstranged && verdict() == Liveness.Verdict.ALIVE;
   }
 
   /**
@@ -171,7 +172,29 @@ public final class GroupPeer implements Links.Source {
    * #isAlive}: a server without a failure-detector verdict is neither.
    */
   public boolean isSuspected() {
-    return neighbour.verdict() == Liveness.Verdict.SUSPECTED || isEstranged || isGone();
+    return verdict() == Liveness.Verdict.SUSPECTED || isEstranged || isGone();
+  }
+
+  /** Works like {@link #isSuspected}, but is false of a peer that this group only bypasses. */
+  public boolean seemsDead() {
+    return isSuspected()
+        && (isEstranged || isClosed || neighbour.verdict() != Liveness.Verdict.ALIVE);
+  }
+
+  private Liveness.Verdict verdict() {
+    return ownVerdict != null ? ownVerdict : neighbour.verdict();
+  }
+
+  /** If the peer is suspected but still in contact, schedules a step for when that may end. */
+  boolean isOnlyLate() {
+    return neighbour.isInContactAsSuspect() && !trigger.isPast(neighbour.contactEndNanos());
+  }
+
+  /**
+   * Sets what this group goes by instead of the failure detector. See {@link GroupPeers#review}.
+   */
+  void overrule(Liveness.@Nullable Verdict verdict) {
+    ownVerdict = verdict;
   }
 
   /**

@@ -36,6 +36,9 @@ public final class NeighbourTable {
    */
   private static final long DOZE_NANOS = SECONDS.toNanos(4);
 
+  /** The servers that one partition cuts off all lose contact within less than this time. */
+  private static final long LONG_LOST_NANOS = SECONDS.toNanos(1);
+
   private static final long FIBONACCI_HASH = 0x9e3779b97f4a7c15L;
 
   private final Member self;
@@ -114,6 +117,7 @@ public final class NeighbourTable {
     if (neighbour != null) {
       Liveness.Verdict verdict = neighbour.verdict;
       boolean hadRoom = neighbour.room;
+      boolean wasChoked = neighbour.choked;
       neighbour.refresh();
       if (verdict != neighbour.verdict) {
         neighbour.isEvictable =
@@ -122,6 +126,8 @@ public final class NeighbourTable {
       boolean isSpeedOnly =
           verdict == neighbour.verdict
               && hadRoom == neighbour.room
+              && wasChoked == neighbour.choked
+              && !neighbour.isInContactAsSuspect()
               && !server.equals(self.server());
       if (isSpeedOnly) {
         neighbour.peers.forEach(GroupPeer::onSpeedChanged);
@@ -172,6 +178,7 @@ public final class NeighbourTable {
     private boolean room;
     private boolean fullStore;
     private boolean slow;
+    private boolean choked;
     private @Nullable ProgressBatcher feed;
     private @Nullable LaneInquiry inquiry;
 
@@ -222,6 +229,24 @@ public final class NeighbourTable {
 
     boolean isSlow() {
       return slow;
+    }
+
+    long contactEndNanos() {
+      return liveness.contactEndNanos(server);
+    }
+
+    boolean isInContactAsSuspect() {
+      return verdict == Liveness.Verdict.SUSPECTED && clock.nanos() < contactEndNanos();
+    }
+
+    boolean isLongLost() {
+      return verdict == Liveness.Verdict.GONE
+          || (verdict == Liveness.Verdict.SUSPECTED
+              && clock.nanos() >= contactEndNanos() + LONG_LOST_NANOS);
+    }
+
+    boolean isChoked() {
+      return choked;
     }
 
     boolean isShedding() {
@@ -318,6 +343,7 @@ public final class NeighbourTable {
       room = liveness.hasRoom(server);
       fullStore = liveness.hasFullStore(server);
       slow = liveness.isSlow(server);
+      choked = liveness.isChoked(server);
       if (verdict == Liveness.Verdict.ALIVE) {
         endInquiry();
       }

@@ -88,7 +88,7 @@ public final class StateTransferDonor {
 
     @Override
     public boolean hasLostPeer() {
-      return fetch.isPersistent() ? peer.isGone() : peer.isSuspected();
+      return fetch.isPersistent() ? peer.isGone() : peer.seemsDead();
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import tessera.api.Answer;
 import tessera.api.Reply;
 import tessera.api.Request;
@@ -20,9 +21,9 @@ import tools.jackson.databind.JsonNode;
 /**
  * One TCP connection from a client to a machine, and the gateway's handling of its messages.
  *
- * <p>Nothing is lost while the machine is unreachable. As in TCP, it is retransmitted with
- * exponential backoff, so it arrives late and all at once. A restarted machine resets the
- * connection.
+ * <p>Nothing is lost while the machine is unreachable or its link is full. As in TCP, it is
+ * retransmitted with exponential backoff, so it arrives late and all at once. A restarted machine
+ * resets the connection.
  */
 final class ClientConnection implements InProcessClient.Socket {
   private static final long FIRST_RETRANSMISSION_NANOS = 200 * MILLIS;
@@ -30,12 +31,22 @@ final class ClientConnection implements InProcessClient.Socket {
   private static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
   private static final int NOT_ESTABLISHED = -1;
 
+  private record Message(int bytes, Runnable delivery) {}
+
   /** One direction of the connection. It is used only between ticks. */
   private final class ByteStream {
-    private final ArrayDeque<Runnable> undelivered = new ArrayDeque<>(2);
+    private final ArrayDeque<Message> undelivered = new ArrayDeque<>(2);
+    private final Function<AccessLink, AccessLink.Way> way;
 
-    void add(Runnable delivery) {
-      undelivered.add(delivery);
+    /** The deliveries that are in a narrow link's queue. They keep their order if it widens. */
+    private final ArrayDeque<Runnable> queued = new ArrayDeque<>(2);
+
+    ByteStream(Function<AccessLink, AccessLink.Way> way) {
+      this.way = way;
+    }
+
+    void add(int bytes, Runnable delivery) {
+      undelivered.add(new Message(bytes, delivery));
       if (undelivered.size() == 1) {
         transmit(FIRST_RETRANSMISSION_NANOS);
       }
@@ -45,17 +56,27 @@ final class ClientConnection implements InProcessClient.Socket {
       if (isClosed && restartsWhenOpened == NOT_ESTABLISHED) {
         undelivered.clear();
       } else if (!machine.isReachable()) {
-        timeline.after(
-            retryNanos, () -> transmit(Math.min(2 * retryNanos, MAX_RETRANSMISSION_NANOS)));
+        retransmitAfter(retryNanos);
       } else if (restartsWhenOpened != NOT_ESTABLISHED
           && restartsWhenOpened != machine.restarts()) {
         undelivered.clear();
         reset();
       } else {
-        while (!undelivered.isEmpty()) {
-          undelivered.remove().run();
+        for (long nanos = retryNanos; !undelivered.isEmpty(); nanos = FIRST_RETRANSMISSION_NANOS) {
+          Message next = undelivered.remove();
+          queued.add(next.delivery);
+          if (!way.apply(machine.clientsLink()).pass(next.bytes, () -> queued.remove().run())) {
+            queued.removeLast();
+            undelivered.addFirst(next);
+            retransmitAfter(nanos);
+            return;
+          }
         }
       }
+    }
+
+    private void retransmitAfter(long nanos) {
+      timeline.after(nanos, () -> transmit(Math.min(2 * nanos, MAX_RETRANSMISSION_NANOS)));
     }
   }
 
@@ -63,8 +84,8 @@ final class ClientConnection implements InProcessClient.Socket {
   private final SimulatedMachine machine;
   private final Consumer<String> onMessage;
   private final Runnable onReset;
-  private final ByteStream toServer = new ByteStream();
-  private final ByteStream toClient = new ByteStream();
+  private final ByteStream toServer = new ByteStream(AccessLink::in);
+  private final ByteStream toClient = new ByteStream(AccessLink::out);
   private final CostedEventLoop.Connection sendBuffer = new CostedEventLoop.Connection();
 
   /** The server's watches by board. They are used only in the machine's turns. */
@@ -79,28 +100,28 @@ final class ClientConnection implements InProcessClient.Socket {
     this.machine = machine;
     this.onMessage = onMessage;
     this.onReset = onReset;
-    sendToServer(this::accept);
+    sendToServer(0, this::accept);
   }
 
   @Override
   public void send(String json) {
     JsonNode message = ApiJson.parse(json);
-    sendToServer(() -> dispatch(message));
+    sendToServer(json.length(), () -> dispatch(message));
   }
 
   @Override
   public void http(long ref, String method, String path, String body) {
-    sendToServer(() -> dispatchHttp(ref, method, path, body));
+    sendToServer(body.length(), () -> dispatchHttp(ref, method, path, body));
   }
 
   @Override
   public void close() {
     isClosed = true;
-    sendToServer(() -> machine.post(service -> watches.values().forEach(Service.Watch::cancel)));
+    sendToServer(0, () -> machine.post(service -> watches.values().forEach(Service.Watch::cancel)));
   }
 
-  private void sendToServer(Runnable arrival) {
-    timeline.after(machine.networkDelayNanos(), () -> toServer.add(arrival));
+  private void sendToServer(int bytes, Runnable arrival) {
+    timeline.after(machine.networkDelayNanos(), () -> toServer.add(bytes, arrival));
   }
 
   private void accept() {
@@ -179,6 +200,7 @@ final class ClientConnection implements InProcessClient.Socket {
 
   private void deliver(String json) {
     toClient.add(
+        json.length(),
         () -> {
           if (!isClosed) {
             onMessage.accept(json);

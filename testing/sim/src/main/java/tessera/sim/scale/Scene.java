@@ -14,7 +14,7 @@ enum Scene {
   PAUSE,
   /** One datagram in a hundred is lost. */
   LOSS,
-  /** The link of a busy board's sequencer carries only 1 Mbit/s of datagrams each way. */
+  /** The link of the busiest board's sequencer becomes narrow. */
   NARROW,
   /** Random pairs of servers lose contact, in one direction or in both. */
   LINKS,

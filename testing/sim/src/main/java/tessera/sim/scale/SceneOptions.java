@@ -80,6 +80,21 @@ final class SceneOptions {
   @Option(names = "--consumers", description = "In feed, how many consumers share the boards.")
   int consumers = 4;
 
+  @Option(names = "--narrowed", description = "In narrow, the directions: both, in or out.")
+  AccessLink.Narrowed narrowed = AccessLink.Narrowed.BOTH;
+
+  @Option(names = "--narrow-kbits", description = "What the narrow link carries in a second.")
+  int narrowKbits = 1_000;
+
+  @Option(names = "--queue-millis", description = "How much it queues before it drops packets.")
+  int queueMillis = 50;
+
+  // This models clients that come over another network. It is off because a machine usually has one
+  // link. Turn it on to take away the help of clients that leave a narrow server by themselves. See
+  // journal/decisions/a-narrow-link.md.
+  @Option(names = "--wide-for-clients", description = "Narrows the link only for datagrams.")
+  boolean wideForClients;
+
   @Option(names = "--clients", description = "How many clients create boards, each 512 at a time.")
   int clients = 26;
 

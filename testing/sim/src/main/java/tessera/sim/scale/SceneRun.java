@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import tessera.api.Answer;
 import tessera.api.Request;
@@ -18,7 +17,6 @@ import tessera.client.Counters;
 import tessera.sim.check.Violation;
 import tessera.sim.scale.SimulatedMachine.Reach;
 import tessera.sim.scale.SimulatedMachine.State;
-import tessera.sim.world.Policer;
 
 /**
  * Runs one {@link Scene} on one-core machines. Setting it up costs no CPU time. At the end the load
@@ -29,12 +27,6 @@ final class SceneRun {
   private static final int BUSIEST_REPLICAS = 3;
   private static final double BUSY_EDITS_PER_SECOND = 100;
   private static final double LOSS = 0.01;
-  private static final int NARROWED_RANK = 6;
-  private static final long NARROW_BYTES_PER_SECOND = 125_000;
-
-  /** What Ethernet, IP and UDP add to a datagram. */
-  private static final int HEADER_BYTES = 42;
-
   private static final int SURGE_FACTOR = 3;
   private static final long PAUSE_NANOS = 3 * SECONDS;
   private static final long KILL_AFTER_NANOS = 3 * SECONDS;
@@ -259,7 +251,7 @@ final class SceneRun {
         output.accept("The network begins to lose 1% of datagrams.");
         fleet.machines().forEach(machine -> machine.setLoss(LOSS));
       }
-      case NARROW -> narrowLinkOf(sequencerOf(NARROWED_RANK));
+      case NARROW -> narrowLinkOf(sequencerOf(0));
       case FEED -> {
         output.accept(options.consumers + " consumers begin to follow the feed.");
         consumers.start(options.consumers, options.seed);
@@ -317,15 +309,11 @@ final class SceneRun {
   }
 
   private void narrowLinkOf(SimulatedMachine machine) {
+    AccessLink narrow = AccessLink.narrow(options, fleet.timeline());
     during(
-        "The link of " + machine.id() + " narrows to 1 Mbit/s.",
-        () -> machine.setLink(narrowLink(), narrowLink()),
-        () -> machine.setLink(bytes -> true, bytes -> true));
-  }
-
-  private IntPredicate narrowLink() {
-    var policer = new Policer(NARROW_BYTES_PER_SECOND);
-    return bytes -> policer.admits(bytes + HEADER_BYTES, fleet.timeline().nanos());
+        "The link of " + machine.id() + " narrows to " + options.narrowKbits + " kbit/s.",
+        () -> machine.setLinks(narrow, options.wideForClients ? AccessLink.WIDE : narrow),
+        () -> machine.setLinks(AccessLink.WIDE, AccessLink.WIDE));
   }
 
   /** Returns the sequencer of the board that has this rank by its rate of edits. */
