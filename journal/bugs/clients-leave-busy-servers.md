@@ -42,6 +42,8 @@ The test is back with its seed and limits, and `SaturatedFleetTest` applies them
 | p50 and p99 of quiet boards before, ms | 139, 2,660 | 386, 4,973 | 154, 2,351 | 137, 2,276 |
 | after | 37, 274 | 46, 296 | 46, 333 | 42, 395 |
 
+Seven seeds that were not used before (31, 41 to 43, and 51 to 53) have a p99 of 292 to 483 ms, at later commits.
+
 ## Cost
 
 - The excess now waits on the board that causes it. The busiest board's p99 in that scene rose from about 5 s to about 9 s, while its median fell from over 1 s to under 0.5 s. Goodput is the same.

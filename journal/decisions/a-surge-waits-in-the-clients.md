@@ -6,7 +6,7 @@
 
 At `8cc89249`, nine servers that were offered nearly twice their capacity for 30 s refused 180,000 attempts a second. The longest wait was over 52 s, and the calm returned 30 s after the surge. That run also had 16 false suspicions and 4,481 views, on a host that withheld 43 core-seconds.
 
-All real runs below are from a shared machine, whose other work changed the servers' capacity by up to a third from run to run. Only the pair that ran side by side compares two versions fairly. Every planner used the Java client, and no answer was wrong.
+All real runs below are from a shared machine, whose other work changed the servers' capacity by up to a third from run to run. Only the pairs that ran side by side compare two versions fairly. Every planner used the Java client, and no answer was wrong.
 
 ## Where the time went
 
@@ -47,6 +47,19 @@ These runs show the fall in refusals, and little else: the third ran beside the 
 | both, and those tokens | 20,000 | 52,000 | 21 s | 15 s |
 
 The second change by itself was measured in the simulator, on one seed, with `--scene surge --servers 9 --no-watchers --pipelined --load 2.2 --cost 2.3 --seed-cost 1.3 --fault-seconds 6`. The backlog 6 s after the surge was 806 edits instead of 2,912, and the longest wait 9.0 s instead of 8.3.
+
+### With longer attempts
+
+A later change lets an edit wait for seconds at a busy server. The same three servers ran side by side with and without it, on a busier machine than above.
+
+| | worst 5 s of the surge | resends | p50 of quiet boards | longest wait | collections: p50, longest |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| both changes, and those tokens | 14,700 a second | 20,000 | 2.2 s | 26 s | 56, 86 ms |
+| both changes, and longer attempts | 18,100 a second | 4,100 | 4.3 s | 30 s | 96, 223 ms |
+
+The backlog then waits in the servers' heaps, and a collection can outlast the suspicion timeout. No view changed. A smaller `maxWaiting` would bound that, and has not been tried.
+
+The workload `surge-past-limit` has run once, on a machine so crowded that the servers were behind before the surge. It had no view change and one suspicion, and its backlog outlasted the run. Its limit of 20 s has yet to be checked on a quiet machine.
 
 ## What was built and not kept
 
