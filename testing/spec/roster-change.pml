@@ -1,5 +1,5 @@
 /*
- * One group changing its roster, a server at a time, while disks go bad.
+ * One group adding, removing and swapping servers, one at a time, while disks go bad.
  *
  * This leans on view-change.pml, which shows that Recheck makes reports simultaneous. Here a whole
  * change of view, from the proposal to the cut, is one step, and that makes room for more servers.
@@ -77,6 +77,7 @@ typedef View {
   unsigned roster : 6;
   unsigned former : 6;  /* another roster if the view is joint, or else the same */
   unsigned base : 3;    /* the installed epoch that its coordinator knew */
+  bit namesNewcomer;    /* it is a swap, and names the process that its newcomer still is */
   bit isUnheard;        /* its coordinator will leave it without having heard enough to install it */
   unsigned ackedRecord : 6;
   unsigned ackedEdit : 6
@@ -101,6 +102,8 @@ hidden short entry;
 
 #define my server[me]
 #define isJoint(n) (view[n].epoch > view[n].base)
+#define newcomerOf(n) (view[n].roster & ~view[n].former)
+#define isSwap(n) (size(view[n].roster ^ view[n].former) == 2)
 
 /* ---- What is checked ------------------------------------------------------------------------- */
 
@@ -121,6 +124,7 @@ hidden byte oneOrder, oneRoster, confirmedIsKept, readIsFresh, numbersRise, cutI
 #define GUEST_SETS_CUT 5
 #define ERASED_SERVER_RETURNS 6
 #define CHANGE_WITHDRAWN 7
+#define EMPTY_NEWCOMER_COUNTS 8
 #ifndef WITNESS
 #define WITNESS 0
 #endif
@@ -164,10 +168,11 @@ inline becomeSafe(n, upTo) {
   }
   safe = safe | upTo;
 
-  /* No earlier view can still finish a read round, for which its new roster alone is asked. */
+  /* No earlier view can still finish a read round, for which its new roster alone is asked.
+   * A swap's view lets no read pass until its own record is delivered. */
   for (i : 0 .. n - 1) {
     findFollowers(i);
-    readIsFresh = !isMajority(set, view[i].roster);
+    readIsFresh = !isMajority(set, view[i].roster) || (isSwap(i) && !isPrefix(recordOf(i), safe));
     lemma(readIsFresh)
   }
 }
@@ -290,18 +295,31 @@ inline join() {
 
 /* ---- Changing the view ----------------------------------------------------------------------- */
 
-#define isQuorum(answers, roster) \
-  (isMajority(answers & ~bad & ~notIntact, roster) || \
-   size(answers & ~notIntact & roster) > majority(roster) || \
-   (isPrefix(roster, answers) && isMajority(answers & ~notIntact, roster)))
+#define isQuorumOf(answers, roster, proven, intact) \
+  (isMajority(answers & (proven), roster) || size(answers & (intact) & roster) > majority(roster) || \
+   (isPrefix(roster, answers) && isMajority(answers & (intact), roster)))
+#define isQuorum(answers, roster) isQuorumOf(answers, roster, ~bad & ~notIntact, ~notIntact)
 
 #define cutView view[lastViewOf(cut)]
 #define cutIsAhead (cutView.epoch > base)
 
-#ifdef QUORUM_OF_BOTH /* not built; see journal/decisions/connected-majorities-that-wait.md */
-#define mayCarryOn (!cutIsAhead || size(cutView.roster ^ judge) < 2 || isQuorum(reporters, cutView.roster))
+/*
+ * The majorities of a swap's two rosters need not intersect, so a cut that ends in one needs a quorum
+ * of both. The newcomer counts as proven if it is the process that the cut's view names, even if it has
+ * not been flushed, and otherwise as a lost disk.
+ */
+#define newcomer newcomerOf(lastViewOf(cut))
+#ifdef ANY_NEWCOMER_COUNTS
+#define countedNewcomer newcomer
 #else
+#define countedNewcomer (cutView.namesNewcomer -> newcomer : 0)
+#endif
+#define beside(stayers) (((stayers) & ~newcomer) | countedNewcomer)
+#ifdef OLD_QUORUM_CARRIES_ON
 #define mayCarryOn true
+#else
+#define mayCarryOn (!cutIsAhead || !isSwap(lastViewOf(cut)) || \
+  isQuorumOf(reporters, cutView.roster, beside(~bad & ~notIntact), beside(~notIntact)))
 #endif
 
 inline chooseJudge() {
@@ -369,6 +387,12 @@ inline toggleAny() {
   roster = roster ^ only((hasProposed -> next : (next < FOUNDERS -> 0 : FOUNDERS)))
 }
 
+inline swapAny() {
+  select (next : 0 .. (hasProposed -> SERVERS * SERVERS - 1 : 0));
+  next = (hasProposed -> only(next / SERVERS) ^ only(next % SERVERS) : only(0) | only(FOUNDERS));
+  roster = (size(roster & next) == 1 -> roster ^ next : 0)
+}
+
 inline chooseRoster() {
   former = rosterAt[base];
   if
@@ -389,8 +413,8 @@ inline chooseRoster() {
     if
     :: skip
     :: epoch++; toggleAny()
-#ifdef TWO_AT_ONCE
-    :: epoch++; roster = roster ^ (only(0) | only(FOUNDERS))
+#ifdef SWAPS
+    :: epoch++; swapAny()
 #endif
     fi
   fi
@@ -407,6 +431,7 @@ inline startView() {
   lemma(cutIsCurrent);
   witness(CHANGE_CARRIED_ON, cutIsAhead && installed == base);
   witness(STALE_COORDINATOR, base < installed);
+  witness(EMPTY_NEWCOMER_COUNTS, cutIsAhead && isSwap(lastViewOf(cut)) && !isQuorum(reporters, cutView.roster));
 
   views++;
   view[views].log = cut | recordOf(views);
@@ -414,6 +439,11 @@ inline startView() {
   view[views].former = former;
   view[views].epoch = epoch;
   view[views].base = base;
+#ifdef LATE_JOINERS
+  view[views].namesNewcomer = isSwap(views);
+#else
+  view[views].namesNewcomer = isSwap(views) && (reporters & newcomerOf(views));
+#endif
   hasProposed = hasProposed || epoch > 0;
   promised = reporters;
   set = 0;
@@ -535,6 +565,7 @@ inline goBad(looksIntact) {
       promised = promised & ~only(me);
       my.log = 0; my.knows = 0; my.follows = NO_VIEW;
       pass(me, views);
+      for (i : 0 .. views) { view[i].namesNewcomer = view[i].namesNewcomer && newcomerOf(i) != only(me) }
       tidy()
     :: else
     fi;

@@ -43,6 +43,7 @@
 #define twinOf(p) (p < SERVERS -> p + SERVERS : p - SERVERS)
 #define hasTwin(p) (nameOf(p) < TWINS)
 #define namesOf(set) (((set) | ((set) >> SERVERS)) & (only(SERVERS) - 1))
+#define processesOf(roster) ((roster) | ((roster) << SERVERS))
 #define isMajority(set, roster) (size(namesOf(set) & (roster)) >= majority(roster))
 
 #define editOf(n) (1 << (2 * (n)))
@@ -69,6 +70,10 @@ typedef Process {
 typedef View {
   unsigned log : 9;        /* all that its sequencers have sent, after the history that it inherited */
   unsigned named : 7;
+#ifdef SWAPS
+  unsigned newcomer : 7;   /* the process that it named of the server that it swaps in, if any */
+  unsigned swapView : 3;   /* the view that first proposed its roster, if that came by a swap */
+#endif
   unsigned ackedRecord : 7;
   unsigned ackedEdit : 7;
   unsigned admissions : 16;
@@ -81,6 +86,9 @@ typedef View {
 Process process[PROCESSES];
 View view[VIEWS + 1];
 byte rosterAt[VIEWS + 1];  /* by epoch, the rosters that are installed */
+#ifdef SWAPS
+byte swapViewAt[VIEWS + 1];
+#endif
 unsigned safe : 9;         /* all that anyone may have delivered or confirmed */
 unsigned installed : 3;
 unsigned views : 3;
@@ -96,6 +104,7 @@ hidden byte i, judgedIntact, judgedProven, supplanted, knowsAdmissions, set;
 hidden int cut, known, carriedOut;
 
 #define my process[me]
+#define isSwap(n) (size(view[n].roster ^ view[n].former) == 2)
 
 /* ---- What is checked ------------------------------------------------------------------------- */
 
@@ -133,7 +142,10 @@ inline becomeSafe(n, upTo) {
   assert(oneOrder);
   for (i : 0 .. VIEWS) {
     if
-    :: upTo & ~safe & recordOf(i) -> installed = view[i].epoch; rosterAt[installed] = view[i].roster
+    :: upTo & ~safe & recordOf(i) -> installed = view[i].epoch; rosterAt[installed] = view[i].roster;
+#ifdef SWAPS
+      swapViewAt[installed] = view[i].swapView
+#endif
     :: else
     fi
   }
@@ -142,7 +154,7 @@ inline becomeSafe(n, upTo) {
   /* No earlier view can still finish a read round. */
   for (i : 0 .. VIEWS) {
     findFollowers(i);
-    readIsFresh = i >= n || !isMajority(set, view[i].roster);
+    readIsFresh = i >= n || !isMajority(set, view[i].roster) || (isSwap(i) && !isPrefix(recordOf(i), safe));
     lemma(readIsFresh)
   }
 }
@@ -223,6 +235,13 @@ inline work(n) {
 #define isReplaced(p, known) (hasTwin(p) && (admissionsOf(twinOf(p), known) >> currentThrough(p)) != 0)
 #define flushedEpochOf(p) (view[process[p].flushedView].epoch)
 
+/* An earlier swap of the same epoch came to nothing, and lacks the admissions since. */
+#if defined(SWAPS) && !defined(ANY_SWAP_TEACHES)
+#define wasFlushedUnder(p, e) (flushedEpochOf(p) >= e && process[p].flushedView >= swapViewAt[e])
+#else
+#define wasFlushedUnder(p, e) (flushedEpochOf(p) >= e)
+#endif
+
 inline judge() {
   cut = 0; known = 0; carriedOut = 0; knowsAdmissions = false;
   for (i : 0 .. PROCESSES - 1) {
@@ -234,7 +253,7 @@ inline judge() {
 #else
       carriedOut = known; /* Every proposal here has passed its recheck. */
 #endif
-      knowsAdmissions = knowsAdmissions || (has(rosterAt[base], nameOf(i)) && flushedEpochOf(i) >= base);
+      knowsAdmissions = knowsAdmissions || (has(rosterAt[base], nameOf(i)) && wasFlushedUnder(i, base));
       cut = (process[i].log > cut -> process[i].log : cut)
     :: else
     fi
@@ -276,6 +295,24 @@ inline judge() {
 #define next view[views]
 #define cutView view[lastViewOf(cut)]
 
+/*
+ * A cut that ends in a swap needs a quorum of its new roster too. The process that its view named of
+ * the newcomer counts as if it had been flushed into that view, and any other as a lost disk.
+ */
+#ifdef SWAPS
+inline judgeNewcomer() {
+  set = cutView.newcomer;
+#ifndef REPLACED_NEWCOMER_COUNTS
+  for (i : 0 .. PROCESSES - 1) {
+    set = (hasTwin(i) && (admissionsOf(twinOf(i), known) >> lastViewOf(cut)) != 0 -> set & ~only(i) : set)
+  }
+#endif
+  judgedProven = (judgedProven & processesOf(cutView.former)) | set;
+  judgedIntact = (judgedIntact & processesOf(cutView.former)) | set;
+  supplanted = supplanted & processesOf(cutView.former)
+}
+#endif
+
 inline startView() {
   set = 0;
   for (i : 0 .. PROCESSES - 1) { set = set | ((process[i].promise == views) << i) }
@@ -295,6 +332,11 @@ inline startView() {
   fi;
   next.log = cut | recordOf(views);
   next.named = named;
+#ifdef SWAPS
+  next.newcomer = (isSwap(views) -> named & processesOf(next.roster & ~next.former) : 0);
+  next.swapView = (cutView.epoch > base -> cutView.swapView : (toggled == 0 -> swapViewAt[base] : isSwap(views) * views));
+  judgedProven = judgedProven & processesOf(next.former); /* A learner is always admitted anew. */
+#endif
 
   next.admissions = known;
   for (i : 0 .. PROCESSES - 1) {
@@ -357,6 +399,15 @@ proctype Coordinator() {
     :: toggled = only(SERVERS - 1) /* The last server leaves, or comes back. */
     :: skip
     fi;
+#elif defined(SWAPS)
+    if
+    :: select (m : 0 .. SERVERS - 1); /* It changes places with the one server that is off the roster. */
+      toggled = (size(rosterAt[base]) == 3 && has(rosterAt[base], m) -> only(m) | (only(SERVERS) - 1 - rosterAt[base]) : 0)
+#ifdef SINGLE_STEPS
+    :: select (m : 0 .. SERVERS - 1); toggled = (size(rosterAt[base] ^ only(m)) >= 3 -> only(m) : 0)
+#endif
+    :: skip
+    fi;
 #elif SERVERS == 4
     if
     :: select (m : 0 .. SERVERS - 1); toggled = (size(rosterAt[base] ^ only(m)) >= 3 -> only(m) : 0)
@@ -366,7 +417,20 @@ proctype Coordinator() {
     d_step {
       judge();
       if
-      :: knowsAdmissions && isQuorum(rosterAt[base]) && cutView.base <= base -> startView()
+      :: knowsAdmissions && isQuorum(rosterAt[base]) && cutView.base <= base ->
+#ifdef SWAPS
+        if
+        :: cutView.epoch > base && isSwap(lastViewOf(cut)) ->
+          judgeNewcomer();
+          if
+          :: isQuorum(cutView.roster) -> startView()
+          :: else
+          fi
+        :: else -> startView()
+        fi
+#else
+        startView()
+#endif
       :: else
       fi;
       m = 0; base = 0; reporters = 0; named = 0; toggled = 0
@@ -441,6 +505,9 @@ init {
   byte p;
   atomic {
     rosterAt[0] = only(FOUNDERS) - 1;
+#ifdef TWIN_JOINS /* Server 0 is the spare one. */
+    rosterAt[0] = rosterAt[0] << 1;
+#endif
     view[0].roster = rosterAt[0]; view[0].former = rosterAt[0]; view[0].named = rosterAt[0];
     intact = rosterAt[0]; proven = rosterAt[0];
 #if defined(COPIED_DISK) || defined(OLD_DISK) || defined(ALONE)
