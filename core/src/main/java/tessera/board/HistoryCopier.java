@@ -525,9 +525,9 @@ public final class HistoryCopier {
 
     private void askPeers(Ranges.Range range) {
       // The roster may change between two pages. The sequencer comes last, as it is the busiest.
-      List<ServerId> roster = board.group().roster().servers();
-      peers.retainAll(roster);
-      for (ServerId server : roster) {
+      List<ServerId> holders = board.group().rosterAndGuests();
+      peers.retainAll(holders);
+      for (ServerId server : holders) {
         if (!server.equals(self) && !peers.contains(server)) {
           peers.add(server.equals(board.group().sequencer()) ? peers.size() : 0, server);
         }
@@ -714,6 +714,8 @@ public final class HistoryCopier {
           var formers = new LinkedHashSet<>(absentees.orElse(List.of()));
           offerers.removeAll(peers);
           formers.addAll(offerers);
+          // An absentee that is the view's guest has taken its history over again.
+          formers.removeIf(former -> former.equals(self) || peers.contains(former));
           recallFrom(formers.iterator());
         }
       }

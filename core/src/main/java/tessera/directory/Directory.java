@@ -649,7 +649,7 @@ public final class Directory implements State, StreamedState, EraAware {
 
   /** The board's roster one step nearer to its target, or null if it is there. */
   public @Nullable Roster nextRoster(BoardEntry board) {
-    return planner.nextRoster(board);
+    return planner.nextRoster(board, format());
   }
 
   /** Says why the servers on record cannot hold such a board, if they cannot. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.base.ServerId;
 import tessera.directory.LoadIndex.Load;
 import tessera.directory.RebalanceScope.Absences;
+import tessera.group.api.Roster;
 
 /**
  * Decides when a board takes a <em>stand-in</em>, and when it gives one up.
@@ -79,6 +80,19 @@ record StandInPlanner(LoadIndex loads) {
             && servers.size() == board.replicas() + 1
             && ServerId.hostsOf(servers).stream().anyMatch(absences.missing()::contains)
         ? board.withRegulars(servers.subList(0, board.replicas()))
+        : board;
+  }
+
+  /** The same for a swap in one step, which would leave no trace of the member that is away. */
+  BoardEntry beforeLateSwap(BoardEntry board, Roster installed) {
+    List<ServerId> servers = board.roster().servers();
+    return installed.swapsOneOf(board.roster())
+            && board.regulars() == null
+            && board.target().isEmpty()
+            && board.settings().pinned().isEmpty()
+            && servers.size() == board.replicas()
+            && servers.stream().anyMatch(it -> !installed.contains(it) && loads.of(it).isDown())
+        ? board.withRegulars(servers)
         : board;
   }
 

@@ -136,7 +136,7 @@ final class ModelFleet {
   void install(BoardEntry board) {
     Roster next = requireNonNull(directory.nextRoster(board));
     next.checkServers();
-    replicasCopied += next.size() > board.roster().size() ? 1 : 0;
+    replicasCopied += board.roster().servers().containsAll(next.servers()) ? 0 : 1;
     apply(
         new DirectoryChange.Report(
             List.of(new DirectoryChange.Report.Installed(board.group(), next))));

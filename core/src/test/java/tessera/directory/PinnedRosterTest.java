@@ -5,7 +5,7 @@ import static tessera.directory.ModelFleet.name;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.testing.BrokenPromise;
@@ -15,11 +15,9 @@ class PinnedRosterTest {
   private final ModelFleet fleet = new ModelFleet(1);
 
   @Test
-  @ExpectedToFail(
-      value = "a roster that is too large loses a member that is down, pinned or not",
-      withExceptions = BrokenPromise.class)
   void aPinnedServerThatFailsDuringAMoveKeepsItsPlace() {
     fleet.growTo(7);
+    fleet.apply(new DirectoryChange.RecordFormat(Formats.SWAPS));
     List<ServerId> pins = List.of(name(3), name(4), name(5));
     String board = fleet.make(new BoardSettings("app", 3, "", pins, "")).name();
     fleet.assign(name(5), FleetPosition.Duty.DRAINED);
@@ -30,7 +28,7 @@ class PinnedRosterTest {
     fleet.kill(guest);
     fleet.review(new RebalanceScope(List.of(guest), false));
     fleet.install(fleet.board(board));
-    assertThat(rosterOf(board)).containsAll(pins).contains(guest);
+    assertThat(rosterOf(board)).containsExactlyInAnyOrderElementsOf(pins);
 
     revive(guest);
     fleet.kill(name(4));

@@ -1,6 +1,7 @@
 package tessera.control.admin;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -68,8 +69,13 @@ final class StopCheck {
                     Stream.ofNullable(replica.copying())
                         .flatMap(List::stream)
                         .map(lane -> new Replica(lane, replica.group())))
-            .collect(toSet());
+            .collect(toCollection(HashSet::new));
     for (Report.Replica replica : findings.replicas()) {
+      if (!replica.isWorking()
+          && !replica.roster().isEmpty()
+          && !replica.roster().contains(replica.server())) {
+        copying.add(new Replica(replica.server(), replica.group())); // It may have joined since.
+      }
       if (replica.isWorking()) {
         latestMembers.merge(replica.group(), replica, (a, b) -> a.epoch() >= b.epoch() ? a : b);
       }

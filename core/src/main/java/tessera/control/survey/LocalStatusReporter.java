@@ -169,9 +169,16 @@ public final class LocalStatusReporter {
         || board.isInDoubt()
         || isUnrecorded(board)
         || !board.room().tooSmall().isEmpty()
-        || !board.group().serversThatAre(Holding.LACKING).isEmpty()
+        || !copyingIn(board.group()).isEmpty()
         || !board.group().unheard().isEmpty()
         || !HistoryCopier.gapsOf(board).isEmpty();
+  }
+
+  /** A guest may be on the roster by the time that the report is read. */
+  private static List<ServerId> copyingIn(Group group) {
+    return group.rosterAndGuests().stream()
+        .filter(server -> group.holdingOf(server) == Holding.LACKING)
+        .toList();
   }
 
   /** Whether the directory, as far as this server knows, has yet to hear that it is a member. */
@@ -316,7 +323,7 @@ public final class LocalStatusReporter {
         isWorking(board) ? List.of() : group.supplanted(),
         board.doubts(),
         group.logEra(),
-        group.serversThatAre(Holding.LACKING),
+        copyingIn(group),
         group.unheard(),
         HistoryCopier.gapsOf(board),
         board.room().tooSmall(),

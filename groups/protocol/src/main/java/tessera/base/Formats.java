@@ -190,6 +190,9 @@ public final class Formats {
   /** A vote, and the outcome of a multi-board edit, can name a deletion or a quota. */
   public static final int NAMED_OBSTACLES = 14;
 
+  /** A roster swaps a server in one change, whose newcomer may first be a guest of the view. */
+  public static final int SWAPS = 14;
+
   /** Format 11 has wire version 8, and the two rise together from there. */
   private static final int WIRE_LAG = 3;
 

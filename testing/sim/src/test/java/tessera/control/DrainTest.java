@@ -287,7 +287,7 @@ class DrainTest extends FleetScenario {
     begin(1, 8, H);
     var board = fleet.createBoard("north", D, E, F);
     order(new Command.Drain(D), A);
-    fleet.runUntil(() -> board.hasView(D, E, F, G));
+    fleet.runUntil(() -> board.roster().contains(G));
     cutBetween(List.of(A, B, C), List.of(D, E, F)); // The members have yet to report that.
     order(new Command.Drain(G), A);
     fleet.restart(H);

@@ -3,7 +3,6 @@ package tessera.control;
 import static tessera.sim.fleet.SimulatedFleet.C;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tessera.base.ServerId;
 import tessera.control.fleet.FleetSettings;
 import tessera.sim.check.Violation;
@@ -14,9 +13,6 @@ import tessera.sim.fleet.SimulatedFleet;
 /** Tests a wiped server that returns with fewer lanes, in a cluster without a spare server. */
 final class FewerLanesTest extends FleetScenario {
   @Test
-  @ExpectedToFail(
-      value = "the lost lane leaves the roster before its sibling enters",
-      withExceptions = Violation.class)
   void aBoardOfThreeNeverHasARosterOfTwo() {
     fleet =
         SimulatedFleet.withSeed(

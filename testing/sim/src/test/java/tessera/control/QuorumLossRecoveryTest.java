@@ -109,11 +109,12 @@ class QuorumLossRecoveryTest extends FleetScenario {
     begin(7, 7);
     var directory = fleet.directory();
     fleet.order(new Command.Drain(A), G, 1);
-    fleet.runUntil(() -> directory.roster().size() == 4 && directory.isCaughtUp());
+    fleet.runUntil(() -> !directory.roster().contains(A) && directory.isCaughtUp());
     fleet.wipe(A, B, C);
     fleet.runFor(Duration.ofSeconds(3));
 
     order(new Command.AcceptLoss(List.of(A, B, C), Command.ALL_BOARDS, true), G);
+    order(new Command.Remove(A), G); // It had left the directory, so the recovery waits for it.
 
     fleet.createBoard("south", D, E, F);
   }

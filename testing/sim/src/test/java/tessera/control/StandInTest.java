@@ -23,6 +23,7 @@ import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.control.fleet.FleetSettings;
 import tessera.directory.BoardEntry;
+import tessera.group.api.Group;
 import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
 import tessera.sim.fleet.Ops;
@@ -58,6 +59,28 @@ class StandInTest extends FleetScenario {
     assertThat(status(A).troubles()).isEmpty();
     assertThat(status(A).directory()).doesNotContain(C);
     assertThat(status(A).repairPaused()).isTrue();
+  }
+
+  @Test
+  void theLossOfAZoneStopsNoBoardThatIsGivingUpAStandInThere() {
+    beginWith(4, layout(9).withSmallSettings(), 3);
+    SimulatedBoard board = boards.get(0);
+    ServerId restarted = Stream.of(ZONE).filter(homes.get(0)::contains).findAny().orElseThrow();
+    fleet.crash(restarted);
+    edit(board, EDITS);
+    fleet.runFor(HALF_A_MINUTE);
+    assertThat(entry().standIns()).extracting(ServerId::host).isNotEmpty().isSubsetOf(ZONE);
+    fleet.restart(restarted);
+    fleet.runUntil(
+        () -> board.isOn(restarted) && board.on(restarted).status() == Group.Status.MEMBER);
+
+    fleet.crash(ZONE);
+    Submission edit = fleet.planner("ines").via(A).submit(board);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(edit.isConfirmed()).isTrue();
+    fleet.restart(ZONE);
+    awaitHomes();
   }
 
   @Test
@@ -282,7 +305,9 @@ class StandInTest extends FleetScenario {
 
   @Test
   void aStandInThatGetsTheTokenDropsTheDeadMemberAtOnce() {
-    beginWith(4, layout(6).withSmallSettings(), 3);
+    fleet =
+        SimulatedFleet.ofRelease(4, layout(6).withSmallSettings()); // It adds before it removes.
+    makeBoardsOf(3);
     SimulatedBoard board = boards.get(0);
     ServerId absentee = memberOtherThan(A);
     edit(board, EDITS);

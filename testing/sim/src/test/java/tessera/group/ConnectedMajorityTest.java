@@ -116,9 +116,6 @@ final class ConnectedMajorityTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a newcomer enlarges the majority before the dead member has left",
-      withExceptions = Violation.class)
   void twoOfThreeGoOnIfTheNewcomerThatTheyHaveJustAdmittedFails() {
     begin(THREE);
     confirmVia(D);
@@ -126,7 +123,7 @@ final class ConnectedMajorityTest extends GroupScenario {
     fleet.runFor(AGES);
 
     assertThat(fleet.ask(new Command.Drain(F), A)).isInstanceOf(Report.class);
-    fleet.runUntil(() -> board.roster().size() == 4);
+    fleet.runUntil(() -> !List.of(D, E, F).containsAll(board.roster()));
     board.roster().stream().filter(it -> !List.of(D, E, F).contains(it)).forEach(fleet::crash);
 
     requireProgress();

@@ -74,10 +74,10 @@ final class FullDiskAndASecondFaultTest extends GroupScenario {
     beginWithOneToSpare();
     SimulatedBoard other = fleet.createBoard("other", E, A, B);
     fleet.order(new Command.Drain(F), A, 1);
-    fleet.runUntil(() -> board.roster().size() == 4);
+    fleet.runUntil(() -> board.on(D).view().members().size() == 4);
     network.narrow(E, 20_000);
     outgrowTheReserve();
-    fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 2);
+    fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 1);
 
     // E finds that its disk is full only when it needs another segment.
     fleet.server(E).fillDisk(true);
@@ -97,11 +97,11 @@ final class FullDiskAndASecondFaultTest extends GroupScenario {
   void aLeaverIsTakenBackIfTheFlushDoesNotFitAReserveThatIsComplete() {
     beginWithOneToSpare();
     fleet.order(new Command.Drain(F), A, 1);
-    fleet.runUntil(() -> board.roster().size() == 4);
+    fleet.runUntil(() -> board.on(D).view().members().size() == 4);
     fleet.server(E).fillDisk(true);
     network.narrow(E, 5_000);
     outgrowTheReserve();
-    fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 2);
+    fleet.runUntil(() -> count(ROSTERS_PROPOSED) == 1);
 
     network.heal();
     fleet.runFor(ofSeconds(30));

@@ -209,6 +209,9 @@ final class HistoryCopyTest extends GroupScenario {
 
     fleet.order(new Command.Drain(D), A, 1);
     fleet.runUntil(() -> !board.roster().contains(D));
+    // G can copy no more, but learns from the directory that it is a member.
+    List.of(D, E, F).forEach(member -> network.cut(G, member));
+    fleet.runFor(AGES);
 
     assertThat(count(G, SNAPSHOTS_INSTALLED)).isPositive();
     assertHasAllHistory(G);

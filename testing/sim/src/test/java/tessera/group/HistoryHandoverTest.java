@@ -30,6 +30,7 @@ final class HistoryHandoverTest extends HistoryScenario {
     moveSlowly(new Command.Drain(D));
     fleet.runFor(ofSeconds(2));
 
+    network.narrow(A, NARROW_BYTES_PER_SECOND); // It takes G's place once that is reported down.
     fleet.pause(G);
     fleet.runFor(ofSeconds(seconds));
     fleet.resume(G);
@@ -38,7 +39,7 @@ final class HistoryHandoverTest extends HistoryScenario {
     fleet.heal();
     fleet.runFor(ofMinutes(2)); // The page that was under way may have to time out.
     fleet.runUntil(() -> !board.roster().contains(D));
-    assertThat(editsOn(G)).isEqualTo(EDITS);
+    assertThat(wholeCopies()).isEqualTo(3);
   }
 
   @Test

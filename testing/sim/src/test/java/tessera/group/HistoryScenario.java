@@ -44,7 +44,7 @@ abstract class HistoryScenario extends GroupScenario {
     fleet.runUntil(newcomer::isReady);
     network.narrow(G, NARROW_BYTES_PER_SECOND);
     fleet.order(command, A, 3);
-    fleet.runUntil(() -> board.roster().contains(G) && board.on(G).status() == Group.Status.MEMBER);
+    fleet.runUntil(() -> board.isOn(G) && board.on(G).status() == Group.Status.MEMBER);
   }
 
   /** Wipes a server, and stops when it has the board's state again but little of its history. */

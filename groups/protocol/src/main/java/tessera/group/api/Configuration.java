@@ -16,7 +16,8 @@ import tessera.base.ServerId;
  * <p>Until the next roster is known to be installed, every view change judges its reports against
  * the old roster, needs a majority of both rosters to log its view, and starts no further roster
  * change. Two competing next rosters, whose majorities need not intersect, can therefore never both
- * take effect.
+ * take effect. The majorities of a swap's own two rosters need not intersect either, so a view
+ * change that carries a swap on needs a quorum of reports from both.
  */
 public record Configuration(Roster installed, @Nullable Roster next) {
   public static Configuration of(Roster installed) {
@@ -37,6 +38,10 @@ public record Configuration(Roster installed, @Nullable Roster next) {
 
   public Roster latest() {
     return next != null ? next : installed;
+  }
+
+  public boolean isSwap() {
+    return next != null && next.swapsOneOf(installed);
   }
 
   public boolean includes(ServerId server) {

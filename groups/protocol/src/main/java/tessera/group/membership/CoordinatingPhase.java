@@ -3,6 +3,7 @@ package tessera.group.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
 import tessera.group.api.Configuration;
@@ -69,6 +71,8 @@ final class CoordinatingPhase implements MembershipPhase {
   private final ViewChangeReports reports;
   private final Map<GroupPeer, Member> invited = new LinkedHashMap<>();
 
+  private final List<Member> guests = new ArrayList<>(0);
+
   /** Nothing is sent twice, so an invitation lapses with the session that carried it. */
   private final Map<GroupPeer, Integer> sessions = new HashMap<>();
 
@@ -99,7 +103,8 @@ final class CoordinatingPhase implements MembershipPhase {
     this.counters = resources.counters();
     this.number = nextNumber(peers, components.hardState().promise());
     this.reports =
-        new ViewChangeReports(number, peers, hardState, founding, counters.rechecksRestarted);
+        new ViewChangeReports(
+            number, peers, hardState, swapToCarryOn(), founding, counters.rechecksRestarted);
     this.proposedNanos = trigger.nowNanos();
     this.patience = new Patience(components);
 
@@ -110,6 +115,9 @@ final class CoordinatingPhase implements MembershipPhase {
         invited.put(peer, incarnation);
         sessions.put(peer, peer.sessions());
         admit(peer, incarnation, servers);
+        if (components.reconfiguration().mayBeGuest(peer)) {
+          guests.add(incarnation);
+        }
       }
     }
     hardState.promise(number);
@@ -122,6 +130,14 @@ final class CoordinatingPhase implements MembershipPhase {
     this.proposed = hardState.admissions();
     var proposal = new ViewChangeMessage.Propose(number, proposed);
     invited.keySet().forEach(peer -> peer.send(proposal));
+  }
+
+  /** Returns the view in which the log ends, if that is a swap which may have been installed. */
+  private @Nullable View swapToCarryOn() {
+    View last = groupLog.logged().view();
+    return last.configuration().given(roster).isSwap() && rosterProposal.cutWithoutIt().isEmpty()
+        ? last
+        : null;
   }
 
   /**
@@ -302,8 +318,15 @@ final class CoordinatingPhase implements MembershipPhase {
     // The cut's view, and so its roster, may have been installed without this replica knowing.
     Configuration atCut = groupLog.logged().view().configuration().given(roster);
     Viewstamp end = groupLog.logged().end();
-    if (atCut.next() != null) {
-      Configuration unchanged = Configuration.of(roster);
+    Configuration unchanged = Configuration.of(roster);
+    if (atCut.isSwap()) {
+      View swap = swapToCarryOn();
+      if (swap == null) {
+        return rosterProposal.cutWithoutIt().flatMap(before -> viewOf(unchanged, present, before));
+      }
+      // If this replica has only now fetched the swap, its next proposal asks both rosters.
+      return reports.haveCovered(swap) ? viewOf(atCut, present, end) : Optional.empty();
+    } else if (atCut.next() != null) {
       List<Member> reliable = present.stream().filter(this::hasRoom).toList();
       return rosterProposal
           .cutWithoutIt()
@@ -315,7 +338,7 @@ final class CoordinatingPhase implements MembershipPhase {
           .or(() -> viewOf(atCut, present, end));
     }
     return Optional.ofNullable(roster.isDecreed() ? roster.ratified() : wanted)
-        .map(next -> new Configuration(roster, next))
+        .map(next -> new Configuration(roster, next.asProposedBy(number, roster)))
         .filter(changing -> changing.hasNewcomerAmong(present))
         .flatMap(changing -> viewOf(changing, present, end))
         .or(() -> viewOf(atCut, present, end));
@@ -339,10 +362,17 @@ final class CoordinatingPhase implements MembershipPhase {
     }
     return configuration
         .installersAmong(present, member -> hasRoom(member) && !isSlow(member))
+        .map(members -> configuration.next() == null ? withGuests(members, present) : members)
         .map(
             members ->
                 new View(number, members, configuration, eraBeganMillis, certainProgress, false))
         .map(view -> LogEntry.ViewStart.after(after, view));
+  }
+
+  private List<Member> withGuests(List<Member> members, List<Member> present) {
+    return guests.isEmpty()
+        ? members
+        : Stream.concat(members.stream(), guests.stream().filter(present::contains)).toList();
   }
 
   private LogEntry.ViewStart logView(LogEntry.ViewStart start, ViewChangeReports.Cut decided) {

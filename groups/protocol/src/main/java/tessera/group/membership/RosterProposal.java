@@ -39,8 +39,12 @@ final class RosterProposal {
     before = isCarriedOn ? cutWithoutIt().orElse(null) : start.previous();
     lastView = start.viewNumber();
     if (!isCarriedOn) {
-      isRepeated = start.view().roster().equals(roster);
-      roster = start.view().roster();
+      Roster proposed = start.view().roster();
+      isRepeated =
+          roster != null
+              && roster.epoch() == proposed.epoch()
+              && roster.servers().equals(proposed.servers());
+      roster = proposed;
     }
   }
 

@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tessera.base.Counter;
+import tessera.group.api.View;
 import tessera.group.message.Admissions;
 import tessera.group.message.QuorumRule;
 import tessera.group.message.ViewChangeMessage;
@@ -31,6 +33,9 @@ import tessera.group.store.HardState;
  * disk, be flushed into an <em>earlier</em> view by members that have not wedged yet, and there
  * help to confirm an edit that its report does not mention. So a report counts only if the same
  * incarnation still holds the same promise after all the other reports have arrived.
+ *
+ * <p>If the cut ends in a swap, its new roster may have confirmed edits that no quorum of the old
+ * one has. The reports must then be a quorum of both.
  */
 final class ViewChangeReports {
   /**
@@ -45,6 +50,7 @@ final class ViewChangeReports {
   private final long number;
   private final GroupPeers peers;
   private final HardState hardState;
+  private final @Nullable View swap;
   private final boolean founding;
   private final Counter restarts;
   private final Map<GroupPeer, ViewChangeMessage.Report> reports =
@@ -54,8 +60,19 @@ final class ViewChangeReports {
   private int round;
   private boolean isRechecking;
 
+  /**
+   * Begins with no report.
+   *
+   * @param swap the view of the unfinished swap in which the coordinator's log ends, if it does
+   */
   ViewChangeReports(
-      long number, GroupPeers peers, HardState hardState, boolean founding, Counter restarts) {
+      long number,
+      GroupPeers peers,
+      HardState hardState,
+      @Nullable View swap,
+      boolean founding,
+      Counter restarts) {
+    this.swap = swap;
     this.hardState = hardState;
     this.number = number;
     this.peers = peers;
@@ -101,13 +118,12 @@ final class ViewChangeReports {
 
   /** A member that has become proven since its report still counts as that report says. */
   boolean mayBecomeQuorum(List<GroupPeer> servers) {
-    return peers
-        .ruleMetBy(
-            servers,
-            peer -> has(peer) ? reportOf(peer).voter() : peer.memberStatus().voter(),
-            this::mayProveMissing,
-            founding)
-        .isPresent();
+    return ruleMetBy(servers, this::mayProveMissing).isPresent();
+  }
+
+  /** Whether a cut that ends in this unfinished swap has had the reports that it needs. */
+  boolean haveCovered(View unfinished) {
+    return unfinished.equals(swap);
   }
 
   private boolean mayProveMissing(GroupPeer lane) {
@@ -168,7 +184,21 @@ final class ViewChangeReports {
 
   private Optional<QuorumRule> ruleMetBy(
       Collection<GroupPeer> servers, Predicate<GroupPeer> isMissing) {
-    return peers.ruleMetBy(servers, peer -> reportOf(peer).voter(), isMissing, founding);
+    return peers
+        .ruleMetBy(servers, this::claimOf, isMissing, founding)
+        .filter(
+            unused ->
+                swap == null
+                    || servers.stream().anyMatch(peer -> lastViewOf(peer) > swap.number())
+                    || peers.areQuorumAfter(swap, servers, this::claimOf, isMissing));
+  }
+
+  private QuorumRule.Voter claimOf(GroupPeer peer) {
+    return has(peer) ? reportOf(peer).voter() : peer.memberStatus().voter();
+  }
+
+  private long lastViewOf(GroupPeer peer) {
+    return has(peer) ? reportOf(peer).last().view() : peer.memberStatus().lastView();
   }
 
   private ViewChangeMessage.Report reportOf(GroupPeer peer) {

@@ -299,8 +299,13 @@ public final class WorkingPhase implements MembershipPhase {
         && !peers.isBarred(peer);
   }
 
-  private static boolean isWelcome(GroupPeer peer, @Nullable Roster successor) {
-    return peer.isOnRoster() || (successor != null && successor.contains(peer.server()));
+  private boolean isWelcome(GroupPeer peer, @Nullable Roster successor) {
+    return peer.isOnRoster()
+        || (successor != null ? successor.contains(peer.server()) : mayBeGuest(peer));
+  }
+
+  private boolean mayBeGuest(GroupPeer peer) {
+    return components.reconfiguration().mayBeGuest(peer);
   }
 
   private @Nullable Roster dueRoster() {
@@ -340,20 +345,35 @@ public final class WorkingPhase implements MembershipPhase {
 
   private @Nullable BurstLimiter limiterOfWantedChange() {
     for (GroupPeer peer : peers.all()) {
-      if (peer.isOnRoster() ? isJoiner(peer) : viewMembers.includes(peer)) {
+      if (peer.isOnRoster() ? isJoiner(peer) : isUninvited(peer)) {
         return resources.optionalChanges();
       }
     }
     Roster due = dueRoster();
-    if (due == null && !hasGoneMember()) {
+    boolean admitsGuest = due == null && hasGuestToAdmit();
+    if (due == null && !admitsGuest && !hasGoneMember()) {
       return null;
     }
     // A removal does not wait, because a roster that is one too large needs a larger majority.
     Roster next = due == null ? peers.roster() : due;
-    if (next.size() >= peers.roster().size() && needsLateMember(next)) {
+    if (next.size() >= peers.roster().size()
+        && (needsLateMember(next) || needsLateMember(peers.roster()))) {
       return resources.strainingChanges();
     }
-    return due == null ? resources.evictions() : resources.optionalChanges();
+    return due == null && !admitsGuest ? resources.evictions() : resources.optionalChanges();
+  }
+
+  private boolean isUninvited(GroupPeer peer) {
+    return viewMembers.includes(peer) && !components.reconfiguration().isSwappingIn(peer);
+  }
+
+  private boolean hasGuestToAdmit() {
+    for (GroupPeer peer : peers.all()) {
+      if (!peer.isOnRoster() && isJoiner(peer) && mayBeGuest(peer)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A learner has been monitored for too short a time to be steady. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
 import tessera.group.api.Roster;
+import tessera.group.api.View;
 
 /**
  * The conditions under which a set of view-change reports is certain to include, for each safe
@@ -59,6 +60,13 @@ public enum QuorumRule {
     public Voter withTrust(LogTrust other) {
       return new Voter(other, hasMessages, standing);
     }
+
+    /** Returns what this member would say of itself after a flush into the view. */
+    public Voter flushedInto(View view) {
+      var flushed =
+          new Standing(standing.copy(), view.number(), view.roster().epoch(), Standing.NOT_VOUCHED);
+      return new Voter(LogTrust.PROVEN, hasMessages, flushed);
+    }
   }
 
   private final String metric;
@@ -75,7 +83,7 @@ public enum QuorumRule {
     for (Voter voter : voters) {
       proven += voter.trust() == LogTrust.PROVEN ? 1 : 0;
       intact += voter.trust() != LogTrust.NONE ? 1 : 0;
-      knowsAdmissions |= voter.standing().flushedEpoch() >= roster.epoch();
+      knowsAdmissions |= voter.standing().wasFlushedUnder(roster);
     }
     boolean everyone = voters.size() == roster.size();
     if (roster.isDecreed()) {

@@ -2,6 +2,7 @@ package tessera.group.message;
 
 import tessera.base.Decoder;
 import tessera.base.Encoder;
+import tessera.group.api.Roster;
 
 /**
  * What a replica says about itself so that others can tell, from their {@link Admissions}, whether
@@ -35,6 +36,16 @@ public record Standing(long copy, long flushedView, long flushedEpoch, long vouc
   void write(Encoder out) {
     long vouch = !isVouched() ? 0 : vouchedThrough == UNDATED ? 1 : vouchedThrough + 2;
     out.fixed64(copy).number(flushedView).number(flushedEpoch).number(vouch);
+  }
+
+  /**
+   * Whether the log has taken over the admissions from before this roster. An earlier swap of the
+   * same epoch came to nothing, although a majority of its servers may have been flushed into it.
+   */
+  boolean wasFlushedUnder(Roster roster) {
+    Long swapView = roster.swapView();
+    return flushedEpoch > roster.epoch()
+        || (flushedEpoch == roster.epoch() && (swapView == null || flushedView >= swapView));
   }
 
   boolean isVouched() {

@@ -191,6 +191,10 @@ final class ReadIndexRounds {
   }
 
   private boolean isDeliveredFor(ReadIndex reads) {
+    // A majority of a swap's new roster may have missed a later view that has kept the old one.
+    if (viewMembers.isSwap() && groupLog.deliveredView().number() != viewMembers.viewNumber()) {
+      return false;
+    }
     long delivered = groupLog.deliveredPosition();
     int mayHoldMore =
         viewMembers.where(

@@ -140,9 +140,7 @@ public final class ViewMembers {
     return majority;
   }
 
-  /**
-   * Returns false for a member that is in the view only to help install a roster that excludes it.
-   */
+  /** Returns false for a guest, and for a member that only helps to install a roster without it. */
   public boolean votes(int memberIndex) {
     return contains(voters, memberIndex);
   }
@@ -186,6 +184,10 @@ public final class ViewMembers {
    */
   public boolean mayInstall() {
     return own == 0 || view.configuration().next() == null;
+  }
+
+  public boolean isSwap() {
+    return view.configuration().next() != null && view.roster().swapView() != null;
   }
 
   /** Returns whether the set includes every member that this view adds to the roster. */

@@ -15,12 +15,13 @@ import tessera.group.api.View;
 
 /**
  * Checks promise 5 on the replicas: views contain a majority of the roster, view numbers increase,
- * and the rosters form one chain that changes by one server at a time.
+ * and the rosters form one chain that adds, removes or swaps one server at a time.
  */
 final class MajorityViews implements Observer {
   private static final String PROMISE = "promise 5, only a majority of the roster makes a view";
 
   private static final int LEAST_ROSTER = 3;
+  private static final int GUESTS = 1;
 
   private final Map<GroupId, TreeMap<Long, Roster>> chains = new HashMap<>();
   private final Map<GroupId, TreeMap<Long, Long>> numberByPosition = new HashMap<>();
@@ -47,8 +48,8 @@ final class MajorityViews implements Observer {
     view.members().forEach(member -> servers.add(member.server()));
     require(
         servers.size() == view.members().size()
-            && servers.stream()
-                .allMatch(each -> former.contains(each) || view.roster().contains(each))
+            && servers.stream().filter(each -> !view.configuration().includes(each)).count()
+                <= (view.configuration().next() == null ? GUESTS : 0)
             && isMajority(servers, former)
             && isMajority(servers, view.roster()),
         PROMISE,
@@ -110,14 +111,20 @@ final class MajorityViews implements Observer {
     require(same.equals(roster), PROMISE, "%s has %s, and others %s", copy, roster, same);
     Roster former = chain.get(roster.epoch() - 1);
     require(
-        roster.epoch() == 0
-            || roster.isDecreed()
-            || (former != null && countDiffering(former, roster) <= 1),
+        roster.epoch() == 0 || roster.isDecreed() || (former != null && isOneStep(former, roster)),
         PROMISE,
         "%s has %s after %s",
         copy,
         roster,
         former);
+  }
+
+  private static boolean isOneStep(Roster former, Roster next) {
+    return next.swapView() == null
+        ? countDiffering(former, next) <= 1
+        : countDiffering(former, next) == 2
+            && former.size() == next.size()
+            && next.size() >= LEAST_ROSTER;
   }
 
   private static long countDiffering(Roster one, Roster other) {
