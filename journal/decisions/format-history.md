@@ -163,3 +163,4 @@ Format 13 adds these:
 | The time of a change | A change of a board's settings carries one, a snapshot has that of the board's last change, and servers tell each other the latest when they meet. The directory records whose edits an adoption or a removal has given up. |
 | A move | A vote that names a deletion, a purge or a full quota, and a decider's outcome that names its own deletion. |
 | A survey | The size of a board that has no majority. |
+| A roster | It may swap one server for another, and then names the view that proposed it. A view may have a guest. |

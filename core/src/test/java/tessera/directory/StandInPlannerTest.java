@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.base.Formats;
 import tessera.base.Member;
 import tessera.base.ServerId;
 import tessera.directory.RebalanceScope.Absences;
@@ -72,9 +75,11 @@ class StandInPlannerTest {
     assertThat(fleet.replicasCopied).isEqualTo(copied);
   }
 
-  @Test
-  void aStandInThatJoinsAfterItsSwapWasCancelledIsStillAStandIn() {
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.STAND_INS, Formats.SWAPS})
+  void aStandInThatJoinsAfterItsSwapWasCancelledIsStillAStandIn(int format) {
     fleet.growTo(6);
+    fleet.apply(new DirectoryChange.RecordFormat(format));
     BoardEntry board = fleet.make(new BoardSettings("app", 3, "", List.of(), ""));
     ServerId missing = board.roster().server(0);
     var absences = new Absences(List.of(missing), List.of());

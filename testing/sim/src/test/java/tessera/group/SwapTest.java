@@ -90,9 +90,12 @@ final class SwapTest extends HistoryScenario {
     fleet.runFor(MOMENT);
     fleet.crash(E);
     network.heal();
+    network.cut(F, G);
+    fleet.runFor(ofSeconds(2)); // F leaves the view, from which G could still have been flushed.
+    network.heal();
 
     confirmVia(F);
-    assertThat(count(ROSTERS_CARRIED_ON)).isPositive();
+    assertThat(fleet.count(ROSTERS_CARRIED_ON)).isPositive();
     assertThat(board.roster()).containsExactlyInAnyOrder(E, F, G);
     assertThat(board.on(G).appliedEdits()).containsOnlyOnce(edit.id());
     recover();

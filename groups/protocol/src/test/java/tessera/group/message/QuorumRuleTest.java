@@ -74,6 +74,21 @@ final class QuorumRuleTest {
         .isEmpty();
   }
 
+  @Test
+  void membersOfAnEarlierSwapThatCameToNothingAreNoQuorumByThemselves() {
+    Roster former = rosterOf(3);
+    Roster swapped = former.swapping(former.server(0), new ServerId("new")).asProposedBy(9, former);
+
+    assertThat(QuorumRule.metBy(List.of(flushedInto(6), flushedInto(6)), swapped, false)).isEmpty();
+    assertThat(QuorumRule.metBy(List.of(flushedInto(6), flushedInto(9)), swapped, false))
+        .contains(QuorumRule.PROVEN_MAJORITY);
+  }
+
+  private static QuorumRule.Voter flushedInto(long view) {
+    return new QuorumRule.Voter(
+        LogTrust.PROVEN, true, new Standing(1, view, 1, Standing.NOT_VOUCHED));
+  }
+
   private static QuorumRule.Voter used(LogTrust trust) {
     return new QuorumRule.Voter(trust, true, Standing.UNKNOWN);
   }
