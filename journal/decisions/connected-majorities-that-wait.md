@@ -28,7 +28,7 @@ A roster changes by one server at a time. Adding first gives a roster of four, i
 
 One change that swaps the two servers would end both. It was known to lose an edit (`TWO_AT_ONCE`). It holds if a view that carries on an unfinished swap needs a quorum of reports from both rosters (`QUORUM_OF_BOTH`: 1.2 million states with two views and an edit, 2.7 million with three views, checking the promises but not the lemmas).
 
-That is not built. The newcomer would have to report while it is still a learner, whose trust and admissions the groups now discard on purpose, and `two-processes.pml` has no such swap yet. The planner and the simulator's checkers also rely on single steps.
+That was [built later](swapping-a-member.md). The obstacles were these. The newcomer would have to report while it is still a learner, whose trust and admissions the groups now discard on purpose, and `two-processes.pml` has no such swap yet. The planner and the simulator's checkers also rely on single steps.
 
 ## Each member reaches only its two neighbours
 

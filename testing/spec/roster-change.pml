@@ -306,7 +306,7 @@ inline join() {
 /*
  * The majorities of a swap's two rosters need not intersect, so a cut that ends in one needs a quorum
  * of both. The newcomer counts as proven if it is the process that the cut's view names, even if it has
- * not been flushed, and otherwise as a lost disk.
+ * not been flushed, and otherwise like a member.
  */
 #define newcomer newcomerOf(lastViewOf(cut))
 #ifdef ANY_NEWCOMER_COUNTS
@@ -314,7 +314,7 @@ inline join() {
 #else
 #define countedNewcomer (cutView.namesNewcomer -> newcomer : 0)
 #endif
-#define beside(stayers) (((stayers) & ~newcomer) | countedNewcomer)
+#define beside(members) ((members) | countedNewcomer)
 #ifdef OLD_QUORUM_CARRIES_ON
 #define mayCarryOn true
 #else

@@ -297,19 +297,16 @@ inline judge() {
 
 /*
  * A cut that ends in a swap needs a quorum of its new roster too. The process that its view named of
- * the newcomer counts as if it had been flushed into that view, and any other as a lost disk.
+ * the newcomer counts as if it had been flushed into that view, and any other like a member.
  */
 #ifdef SWAPS
 inline judgeNewcomer() {
   set = cutView.newcomer;
-#ifndef REPLACED_NEWCOMER_COUNTS
   for (i : 0 .. PROCESSES - 1) {
     set = (hasTwin(i) && (admissionsOf(twinOf(i), known) >> lastViewOf(cut)) != 0 -> set & ~only(i) : set)
   }
-#endif
-  judgedProven = (judgedProven & processesOf(cutView.former)) | set;
-  judgedIntact = (judgedIntact & processesOf(cutView.former)) | set;
-  supplanted = supplanted & processesOf(cutView.former)
+  judgedProven = judgedProven | set;
+  judgedIntact = judgedIntact | set
 }
 #endif
 
@@ -402,7 +399,8 @@ proctype Coordinator() {
 #elif defined(SWAPS)
     if
     :: select (m : 0 .. SERVERS - 1); /* It changes places with the one server that is off the roster. */
-      toggled = (size(rosterAt[base]) == 3 && has(rosterAt[base], m) -> only(m) | (only(SERVERS) - 1 - rosterAt[base]) : 0)
+      toggled = (size(rosterAt[base]) == 3 && has(rosterAt[base], m) -> only(m) | (only(SERVERS) - 1 - rosterAt[base]) : 0);
+      toggled = (isPrefix(toggled & ~rosterAt[base], namesOf(named)) -> toggled : 0) /* It names its newcomer. */
 #ifdef SINGLE_STEPS
     :: select (m : 0 .. SERVERS - 1); toggled = (size(rosterAt[base] ^ only(m)) >= 3 -> only(m) : 0)
 #endif
