@@ -15,6 +15,7 @@
 - [A step of a diff overwrote a member that a colleague had added](a-diff-overwrites-a-new-member.md)
 - [A member with a full history held up the drain of any other](a-full-member-holds-up-drains.md)
 - [After `give-up-last-write`, a version with its era matched another edit](a-given-up-write-reuses-a-seq.md)
+- [A kept copy does not give its last edit back to the history](a-kept-copy-withholds-its-last-edit.md)
 - [A kept copy without a name](a-kept-copy-without-a-name.md)
 - [A copy's label sent an apply to another board](a-label-steers-an-apply.md)
 - [A leaver erased its history before anybody had copied it](a-leaver-goes-before-the-copy.md)
@@ -24,11 +25,13 @@
 - [A history that had reached a quota showed as nearly empty](a-quota-has-no-alert.md)
 - [A redundant copy could become the last one](a-redundant-copy-was-the-last.md)
 - [A renumbering as the manual described it was not recorded](a-renumbering-by-the-manual-is-not-recorded.md)
+- [The remedy `restore --trial` worked, but failed after two minutes](a-repeated-trial-restore-fails.md)
 - [A replaced history entry showed again, and a failed sync cost a file's entries](a-replaced-entry-shows-again.md)
 - [A replaced history entry showed while its successor was unreadable](a-replaced-entry-shows.md)
 - [A server that returned empty after it was replaced was ready too early](a-replaced-server-is-ready-early.md)
 - [A replica said that it lacked an edit which had just arrived](a-replica-denies-an-edit-that-has-just-arrived.md)
 - [A resize forgot an absentee that had the last history](a-resize-forgets-an-absentee.md)
+- [A restart during a recovery of the directory lost a board's pins](a-restart-during-a-recovery-loses-pins.md)
 - [A restart renewed each subject's ration of audit records](a-restart-renews-the-ration.md)
 - [A restored cluster had no history](a-restore-has-no-history.md)
 - [A resumed watch got a snapshot although the history had its edits](a-resumed-watch-skips-edits.md)
@@ -39,12 +42,14 @@
 - [Opening and saving an export replaced calls and changed values](a-spreadsheet-rewrites-an-export.md)
 - [A stand-in had no history, even when only one other copy was left](a-stand-in-has-no-history.md)
 - [Putting the folder `front` back recovered nothing](a-start-without-the-front-log-is-final.md)
+- [A stray's old disk fenced the whole fleet](a-strays-old-disk-fences-the-fleet.md)
 - [A survivor that needed a snapshot erased its history](a-survivor-erases-its-history.md)
 - [A flipped bit in a last write lost a confirmed edit, although the write was known to be synced](a-synced-write-is-taken-for-a-torn-one.md)
 - [Abandoned requests ran a server out of memory](abandoned-requests.md)
 - [An abandoned upload of history was served under wrong seqs](abandoned-upload-under-wrong-seqs.md)
 - [A mistaken `accept-loss` deleted a working board for good](accept-loss-deletes-a-working-board.md)
 - [An action took effect without an audit record](action-without-audit-record.md)
+- [An automatic purge and a given-up write left no audit record](actions-without-an-audit-record.md)
 - [An adopted edit passed an earlier one of the same tab](adopted-edit-passes-a-loaded-one.md)
 - [An adopted server refused a working board until it was restarted](adopted-server-keeps-a-dead-roster.md)
 - [Adopted servers deleted a working board](adoption-deletes-a-working-board.md)
@@ -101,6 +106,7 @@
 - [A busy tab passed a closed tab's edit](busy-tab-passes-a-closed-tabs-edit.md)
 - [Copies of a ledger that was carried forward piled up](carried-logs-pile-up.md)
 - [A server that caught up on a small disk stayed full for good](catching-up-fills-the-disk.md)
+- [The answer to a changed retention had one replica's `oldestSeq`](changed-retention-shows-one-replica.md)
 - [`tessera changes` synced its cursor but not its rows](changes-synced-its-cursor-but-not-its-rows.md)
 - [After slow syncs the log outgrew four times its boards](checkpoint-falls-behind-its-pace.md)
 - [A crash on full disks lost the newest history](checkpoint-passes-unwritten-history.md)
@@ -180,6 +186,7 @@
 - [The feed took a board that was made again for the old one](feed-takes-a-new-board-for-the-old.md)
 - [A fenced side took over without a command](fenced-side-takes-over.md)
 - [A few wrong clocks outvoted the right ones](few-clocks-misdate-edits.md)
+- [The shipped files could revoke a token only by a restart](first-revocation-needs-a-restart.md)
 - [A server whose link had flapped was kept out long afterwards](flapping-server-kept-out.md)
 - [A flipped bit in the cached JSON of a board was shown for as long as the board was idle](flipped-bit-in-cached-json.md)
 - [A flipped bit in a large state or in an outcome was shown to clients](flipped-bits-behind-the-hash.md)
@@ -270,6 +277,7 @@
 - [The Java client kept to a board's former roster](java-former-roster.md)
 - [One exception from the supplier of tokens killed a Java session](java-token-supplier-throws.md)
 - [A Java watch began without the session's confirmed edits](java-watch-began-without-own-edits.md)
+- [A Java watch said that a lasting hold had ended](java-watch-denies-a-hold.md)
 - [A Java watch never loaded a board in doubt](java-watch-never-loads-a-board-in-doubt.md)
 - [Over TLS on a slow link, a Java watch never got its snapshot](java-watch-over-tls-never-loaded.md)
 - [Two different JSON arrays could be made to have one hash](json-array-collisions.md)
@@ -333,12 +341,14 @@
 - [A move to a deleted board was aborted for ever](move-to-a-deleted-board.md)
 - [A move that was under way at the cut was half applied when the sides met](move-under-way-at-a-mistaken-loss.md)
 - [A move that was under way at a mistaken `accept-loss` cost the working side](move-under-way-counts-as-an-edit.md)
+- [Moves were aborted by a quota, a deletion or a drain](moves-aborted-for-other-reasons.md)
 - [The heap that a refusal named could be too small](named-heap-too-small.md)
 - [A restart lost the servers that `accept-loss` was told to wait for](named-servers-are-forgotten.md)
 - [A roomy server could fill another member's heap with tombstones](names-fill-a-smaller-heap.md)
 - [](names-that-a-backup-lacks.md)
 - [](namesake-joins-through-its-groups.md)
 - [Two processes of one name took a peer's session from each other for ever](namesakes-flap.md)
+- [A narrow link held a sequencer's boards for the whole fault](narrow-link-strands-tokens.md)
 - [Bug: a member that the majority needs fetches for ever](needed-member-fetches-for-ever.md)
 - [A Java session never returned to its load balancer](never-back-to-the-load-balancer.md)
 - [A genuine token with a new key got 401](new-key-gets-401.md)
@@ -419,6 +429,7 @@
 - [Purged boards filled a small heap, and the server could not start again](purged-boards-fill-the-heap.md)
 - [The watch of a quiet board ended at a proxy's idle timeout](quiet-watch-ends-at-a-proxy.md)
 - [A quota of retention stopped a restore halfway](quota-stops-a-restore.md)
+- [A quota counted remembered clients, and not its silent boards](quotas-count-wrongly.md)
 - [Read errors ended servers whose logs were growing](read-errors-end-busy-servers.md)
 - [A passing read error erased the history, and a lasting one stopped it](read-errors-erase-the-history.md)
 - [Passing read errors made servers erase their sound logs](read-errors-erase-the-log.md)
@@ -489,8 +500,10 @@
 - [Returning servers erased the only copies of a history](returning-servers-erase-a-history.md)
 - [The TypeScript client never replaced a revoked token](revoked-token-in-the-web-client.md)
 - [Two sides of a cluster went on for good on a whole network](rival-sides-never-meet.md)
+- [After a restart, the loss of a zone stopped boards until it returned](roster-of-four-meets-a-lost-zone.md)
 - [Bug: a roster of three shrank to two](roster-shrinks-to-a-short-target.md)
 - [Two changes to membership that were undone](roster-swap-undone.md)
+- [A salvaged board lacked its labels](salvage-drops-the-labels.md)
 - [Commands printed and took the wrong characters without a UTF-8 locale](salvage-locale.md)
 - [Pinned servers restored another cluster's salvaged board](salvage-names-no-cluster.md)
 - [`salvage` printed an old state of a damaged copy, and exited 0](salvage-of-a-damaged-copy.md)
@@ -510,6 +523,7 @@
 - [Moves were `aborted` that no retry could help](settled-move-is-aborted.md)
 - [A young move was `expired` after a loss](settled-move-is-called-expired.md)
 - [A shared JSON parser made replicas of a user's app decide differently](shared-parser.md)
+- [An undo or a put mistook a ship that had changed its id or its key](ships-that-change-their-names.md)
 - [A short cut gave a deletion a final 409](short-cut-fails-a-deletion.md)
 - [](short-timeout-on-a-starved-server.md)
 - [A kept copy that had just been listed was forgotten when its server died](shown-copy-is-forgotten.md)
@@ -527,6 +541,7 @@
 - [Slow disks put a voter in doubt, which aborted moves](slow-disks-put-a-voter-in-doubt.md)
 - [The TypeScript client kept replacing a slow connection](slow-link-is-dialled-again-and-again.md)
 - [A slow link stopped the feed in both clients](slow-link-stopped-http-answers.md)
+- [A machine that could not read its datagrams proposed views of its own](slow-machine-proposes-over-its-backlog.md)
 - [A seed that was slow during `init` lost the directory](slow-seed-at-init.md)
 - [A server that was far behind refused boards that had their majority](slow-server-refuses.md)
 - [Transfers that were only slow were begun again for ever](slow-transfers-never-end.md)
@@ -552,6 +567,7 @@
 - [A feed that started "now" skipped edits](start-now-skips-edits.md)
 - [A start rewrote synced bytes in place](start-rewrites-synced-bytes.md)
 - [Bug: a repeated `accept-loss` gave up a keeper that nobody had named](starter-taken-for-left-behind.md)
+- [A state as of a time changed after a restore without history](state-as-of-a-time-after-a-restore.md)
 - [The state as of a past moment changed afterwards](state-as-of-a-time-changes.md)
 - [`status` did not report the lost copies of a removed server](status-omits-removed-servers.md)
 - [`status` showed no trouble while a board refused every edit](status-silent-without-room.md)
@@ -582,6 +598,7 @@
 - [A React text field saved garbled text](text-field-is-garbled.md)
 - [A job for text logs and a crash destroyed the log](text-log-jobs-destroy-the-log.md)
 - [A crash during a start erased what the boot mark had shown](the-boot-mark-moves-too-early.md)
+- [The front log kept a sector that it had found bad](the-front-log-keeps-a-bad-sector.md)
 - [A server was cleared for wiping while it alone had the oldest edits](the-largest-disk-is-cleared.md)
 - [A large set of tied boards ran out of time, and split](tied-boards-run-out-of-time.md)
 - [One edit under wrong clocks misdated all later edits](time-stays-ahead.md)
@@ -615,6 +632,7 @@
 - [One unreadable journal of the audit log refused every later action](unreadable-audit-journal.md)
 - [An unreadable audit file kept new records on one disk](unreadable-journal-stops-all-copies.md)
 - [One unreadable sector kept a server from starting](unreadable-sector.md)
+- [The page said things that were not true](untrue-statements-of-the-page.md)
 - [The upgrade to disk format 9 erased the history of `json` boards with arrays](upgrade-erases-history.md)
 - [`useBoard` gave the former user's board](use-board-gives-the-former-users-board.md)
 - [A call's id steered the operator's terminal](users-text-steers-the-terminal.md)

@@ -3,8 +3,11 @@
 `journal/index` writes this list.
 
 - [A deletion ends one era](a-deletion-ends-one-era.md)
+- [A move that a board denies is answered like an edit of that board](a-moves-real-reason.md)
+- [A server behind a narrow link is bypassed](a-narrow-link.md)
 - [A board that needs a late member waits for it, and does nothing else](a-needed-member-that-limps.md)
 - [A recovered directory is a new cluster id](a-recovered-directory-is-a-new-cluster.md)
+- [The excess of a surge waits in the clients](a-surge-waits-in-the-clients.md)
 - [One admission queue in the core](admission.md)
 - [All-clears for kept copies](all-clears-for-kept-copies.md)
 - [Answers that a board cannot know](answers-that-a-board-cannot-know.md)
@@ -140,6 +143,7 @@
 - [Liveness bugs: boards that stalled under lasting faults](standstills.md)
 - [A view change waits only for a quorum](stragglers.md)
 - [Surveying every replica before a loss is accepted](surveying-before-a-loss.md)
+- [A roster swaps a server in one change](swapping-a-member.md)
 - [The fence: what happens when two directories meet](the-fence.md)
 - [Undo and apply are three-way merges, prepared by a server](three-way-merges.md)
 - [Sending at once only what someone is waiting for](thrifty-ordering.md)

@@ -17,6 +17,7 @@
 - [Measuring each kind of fault on real processes under load](failures-of-scale.md)
 - [Figures of the manual for commits before the front log](figures-before-the-front-log.md)
 - [The fixes of release 7e778559](fixes-of-7e778559.md)
+- [99 and 800 servers after the work on failures](fleet-after-the-work-on-failures.md)
 - [How a server's costs grow with the fleet, up to 3,200 servers](fleet-at-scale.md)
 - [What the changes for the fleet bought on real machines](fleet-on-real-machines.md)
 - [Measuring many phases of one run on a fleet](fleet-runs.md)
@@ -47,6 +48,7 @@
 - [The feed, the past, the listing and search under load](readers-under-load.md)
 - [A second reading of replaced tests, and joint restarts on real servers](second-reading-of-history-and-restarts.md)
 - [Tests that depended on their seeds](tests-that-depended-on-their-seeds.md)
+- [Tests that had been weakened](tests-that-had-been-weakened.md)
 - [An independent test of the past, diffs, labels, the feed, search and the policy](the-six-additions-as-a-user.md)
 - [Three permanent stalls that random seeds found](three-permanent-stalls.md)
 - [Three failing seeds with wrong clocks](three-seeds-with-wrong-clocks.md)
