@@ -30,7 +30,7 @@ class NarrowLinkTest {
 
   private static void assertShortWaits(String options, long seed, long limitMillis) {
     String all =
-        "--scene narrow --servers 6 --boards-each 12 --busiest-rate 500 --pipelined"
+        "--scene narrow --servers 9 --pipelined"
             + " --fault-seconds 5 --seconds 1 --every 1 --threads 1 "
             + (options + " --seed " + ScenarioSeed.replacing(seed));
     System.out.println("./tessera simulate starved " + all);
