@@ -3,6 +3,7 @@ package tessera.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import tessera.base.Decoder;
 import tessera.base.Encoder;
@@ -57,10 +58,15 @@ public record BoardSelection(String glob, BoardSelection.Part part, List<String>
     return names(board) && Globs.cover(readable, board);
   }
 
+  /** Works like {@link #includes}, for many boards, since a token may have hundreds of rights. */
+  public Predicate<String> matcher() {
+    Predicate<String> isReadable = new GlobIndex(readable)::anyMatches;
+    return board -> names(board) && Globs.cover(isReadable, board);
+  }
+
   /** Returns what all of the selected names begin with. */
   public String prefix() {
-    int star = glob.indexOf('*');
-    return star < 0 ? glob : glob.substring(0, star);
+    return Globs.prefixOf(glob);
   }
 
   static BoardSelection read(Decoder in) {

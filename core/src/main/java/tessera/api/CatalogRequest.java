@@ -445,11 +445,21 @@ public sealed interface CatalogRequest extends Request {
    *
    * @param startsNow whether a feed without a cursor begins at the present
    * @param waitMillis for how long it waits if there is nothing new
+   * @param subject whose share of a lane it takes. That is not encoded, since its server serves it
    */
   record Changes(
-      BoardSelection selection, @Nullable FeedCursor cursor, boolean startsNow, long waitMillis)
+      BoardSelection selection,
+      @Nullable FeedCursor cursor,
+      boolean startsNow,
+      long waitMillis,
+      String subject)
       implements CatalogRequest {
     public static final long MAX_WAIT_MILLIS = 30_000;
+
+    public Changes(
+        BoardSelection selection, @Nullable FeedCursor cursor, boolean startsNow, long waitMillis) {
+      this(selection, cursor, startsNow, waitMillis, "");
+    }
 
     @Override
     public void write(Encoder out) {

@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Matches glob patterns, in which {@code *} matches anything and no other character is special. */
 public final class Globs {
@@ -15,10 +16,19 @@ public final class Globs {
    * the beginning of the original's, a glob must match every possible ending.
    */
   public static boolean cover(List<String> globs, String board) {
+    return cover(text -> anyMatches(globs, text), board);
+  }
+
+  static boolean cover(Predicate<String> anyMatches, String board) {
     return RecoveredName.mayMatch(board)
-        ? RecoveredName.originalsOf(board, ANY_ENDING).stream()
-            .allMatch(it -> anyMatches(globs, it))
-        : anyMatches(globs, board);
+        ? RecoveredName.originalsOf(board, ANY_ENDING).stream().allMatch(anyMatches)
+        : anyMatches.test(board);
+  }
+
+  /** Returns what all texts that the glob matches begin with. */
+  public static String prefixOf(String glob) {
+    int star = glob.indexOf('*');
+    return star < 0 ? glob : glob.substring(0, star);
   }
 
   public static boolean anyMatches(List<String> globs, String text) {

@@ -11,7 +11,22 @@ import tessera.base.Encoder;
  * @param seen the last survey whose heads the request was given
  */
 public record SurveyMark(long keeper, long since, long seen) {
-  public static final SurveyMark NONE = new SurveyMark(0, 0, 0);
+  /** Stands for {@code since} until the request has reached the keeper. */
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  public static final SurveyMark NONE = new SurveyMark(0, NOT_YET, 0);
+
+  /** No survey so far is fresh for the consumer's next request. */
+  public SurveyMark forNextRequest() {
+    return new SurveyMark(keeper, NOT_YET, seen);
+  }
+
+  /** Returns the mark with which the request stands at this keeper, once it has arrived. */
+  public SurveyMark at(long incarnation, long surveysBegun) {
+    return incarnation == keeper
+        ? new SurveyMark(keeper, Math.min(since, surveysBegun), seen)
+        : new SurveyMark(incarnation, surveysBegun, 0);
+  }
 
   static SurveyMark read(Decoder in) {
     return new SurveyMark(in.fixed64(), in.number(), in.number());

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
 import tessera.api.BoardHead;
@@ -30,6 +31,7 @@ import tessera.api.FeedEvent;
 import tessera.api.FeedEvent.State.Reason;
 import tessera.api.Report;
 import tessera.board.machine.BoardRefusals;
+import tessera.routing.Slices;
 import tessera.routing.TimeoutQueue;
 import tessera.runtime.Clock;
 
@@ -74,6 +76,11 @@ final class FeedPass {
   private static final long EDITS_NANOS = MILLISECONDS.toNanos(1_500);
   private static final long STATE_NANOS = MILLISECONDS.toNanos(3_500);
 
+  /** More boards than this are silent because of an outage, and not because a server is late. */
+  private static final int MAX_UNHEARD = 128;
+
+  private static final int BOARDS_PER_SLICE = 2_048;
+
   /** No read begins this close to the deadline. */
   private static final long LAST_CALL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -85,6 +92,9 @@ final class FeedPass {
     final @Nullable BoardHead head;
 
     final List<Report.Site> relay;
+
+    /** The board is read up to here. Without its sequencer's head, the first read tells. */
+    long endSeq;
 
     /** When the page stops waiting for the read that is under way. */
     long awaitedUntilNanos;
@@ -101,6 +111,11 @@ final class FeedPass {
       this.relay = relay;
       this.board = board;
       this.head = head;
+      this.endSeq = head == null ? 0 : head.seq();
+    }
+
+    boolean isUnheard() {
+      return head != null && !head.isKnown();
     }
 
     void needState(Reason reason, OptionalLong from) {
@@ -121,6 +136,10 @@ final class FeedPass {
   private final long begunNanos;
 
   private final List<Turn> turns = new ArrayList<>();
+
+  /** The boards that the surveys have missed. They are asked only if others are. */
+  private final List<Turn> unheard = new ArrayList<>();
+
   private final ArrayDeque<Turn> queue = new ArrayDeque<>();
   private final Set<Turn> open = new LinkedHashSet<>();
   private final List<FeedEvent> events = new ArrayList<>();
@@ -167,28 +186,59 @@ final class FeedPass {
     return turns.isEmpty() && !hasDoubtfulHead;
   }
 
+  /** Whether the page has everything that the heads have shown. */
+  boolean hasUsedUpHeads() {
+    return passedOver == null && queue.isEmpty();
+  }
+
   /** Begins with the heads, which must be those of this selection. */
   void begin(BoardSelection selection, Consumer<CatalogAnswer.Page> onPage) {
     done = onPage;
-    Iterator<Map.Entry<String, Place>> known = places.entrySet().iterator();
-    Map.Entry<String, Place> next = known.hasNext() ? known.next() : null;
-    for (int i = 0; i < heads.entries().size(); i++) {
-      CatalogAnswer.Heads.Entry entry = heads.entries().get(i);
-      while (next != null && next.getKey().compareTo(entry.board()) < 0) {
-        addUnlisted(next.getKey(), selection);
-        next = known.hasNext() ? known.next() : null;
-      }
-      boolean isKnown = next != null && next.getKey().equals(entry.board());
-      addListed(entry, isKnown ? requireNonNull(next).getValue() : null, routes.relayOf(i));
-      if (isKnown) {
-        next = known.hasNext() ? known.next() : null;
-      }
+    Slices.takeSteps(new Comparison(selection.matcher())::step, clock, this::takeTurns);
+  }
+
+  /** Goes through the heads and the places together, in the order of their names. */
+  private final class Comparison {
+    private final Predicate<String> isSelected;
+    private final Iterator<Map.Entry<String, Place>> known = places.entrySet().iterator();
+    private Map.@Nullable Entry<String, Place> place = known.hasNext() ? known.next() : null;
+    private int index;
+
+    Comparison(Predicate<String> isSelected) {
+      this.isSelected = isSelected;
     }
-    for (; next != null; next = known.hasNext() ? known.next() : null) {
-      addUnlisted(next.getKey(), selection);
+
+    boolean step() {
+      for (int left = BOARDS_PER_SLICE; left > 0 && hasMore(); left--) {
+        CatalogAnswer.Heads.Entry entry =
+            index < heads.entries().size() ? heads.entries().get(index) : null;
+        int order =
+            entry == null ? -1 : place == null ? 1 : place.getKey().compareTo(entry.board());
+        Map.Entry<String, Place> own = order <= 0 ? place : null;
+        if (entry != null && order >= 0) {
+          addListed(entry, own == null ? null : own.getValue(), routes.relayOf(index++));
+        } else if (isSelected.test(requireNonNull(own).getKey())) {
+          // A board that the token may no longer read keeps its place, and is not mentioned.
+          turns.add(turnOf(own.getKey(), null, own.getValue(), List.of()));
+        }
+        if (own != null) {
+          place = known.hasNext() ? known.next() : null;
+        }
+      }
+      return hasMore();
     }
+
+    private boolean hasMore() {
+      return place != null || index < heads.entries().size();
+    }
+  }
+
+  private void takeTurns() {
     turns.stream().filter(it -> it.board.compareTo(cursor.nextBoard()) >= 0).forEach(queue::add);
     turns.stream().filter(it -> it.board.compareTo(cursor.nextBoard()) < 0).forEach(queue::add);
+    if (turns.stream().anyMatch(it -> editsAheadOn(it) > 0)) {
+      queue.addAll(unheard);
+    }
     while (editsPerTurn > MIN_EDITS_PER_TURN && !hasRoomForEveryTurn()) {
       editsPerTurn /= 2;
     }
@@ -203,14 +253,7 @@ final class FeedPass {
 
   private long editsAheadOn(Turn turn) {
     Place place = places.get(turn.board);
-    return turn.head == null ? 0 : Math.max(0, turn.head.seq() - (place == null ? 0 : place.seq()));
-  }
-
-  /** A board that the token may no longer read keeps its place, and is not mentioned. */
-  private void addUnlisted(String board, BoardSelection selection) {
-    if (selection.includes(board)) {
-      turns.add(turnOf(board, null, places.get(board), List.of()));
-    }
+    return Math.max(0, turn.endSeq - (place == null ? 0 : place.seq()));
   }
 
   private void addListed(
@@ -218,6 +261,12 @@ final class FeedPass {
     BoardHead head = entry.head();
     if (!head.isKnown()) {
       unavailable.add(entry.board());
+      if (place != null
+          && place.hasBegun()
+          && !head.isWrittenOff()
+          && unheard.size() < MAX_UNHEARD) {
+        unheard.add(turnOf(entry.board(), head, place, relay));
+      }
     } else if (place == null || !place.hasBegun() || showsNews(head, place)) {
       turns.add(turnOf(entry.board(), head, place, relay));
     } else if (head.trust() != BoardHead.Trust.CURRENT || head.seq() < place.seq()) {
@@ -297,7 +346,9 @@ final class FeedPass {
   }
 
   private void passOver(Turn turn) {
-    passedOver = passedOver == null || turn.rank < passedOver.rank ? turn : passedOver;
+    if (!turn.isUnheard() && (passedOver == null || turn.rank < passedOver.rank)) {
+      passedOver = turn;
+    }
   }
 
   private boolean hasTime() {
@@ -312,7 +363,7 @@ final class FeedPass {
         turn.stateReason != null
             ? new CatalogRequest.ReadState(turn.board, turn.stateFrom)
             : editsOf(turn);
-    long expected = expectedBytesOf(request, turn.head);
+    long expected = expectedBytesOf(request, turn);
     boolean isState = turn.stateReason != null;
     boolean isLarge = isState && expected > SMALL_STATE_BYTES;
     long untilNanos =
@@ -327,6 +378,7 @@ final class FeedPass {
     reads.read(
         request,
         isLarge ? List.of() : turn.relay,
+        !turn.isUnheard(),
         untilNanos,
         given -> {
           if (done != null) {
@@ -349,13 +401,12 @@ final class FeedPass {
         turn.board, after, limit, limit * MAX_OPS_BYTES_PER_EDIT, needsEnd);
   }
 
-  private static long expectedBytesOf(CatalogRequest.ToBoard request, @Nullable BoardHead head) {
-    if (head == null) {
-      return USUAL_EDIT_BYTES;
+  private static long expectedBytesOf(CatalogRequest.ToBoard request, Turn turn) {
+    if (request instanceof CatalogRequest.ReadEdits page) {
+      return USUAL_EDIT_BYTES
+          * Math.max(1, Math.min(page.limit(), turn.endSeq - page.after().seq()));
     }
-    return request instanceof CatalogRequest.ReadEdits page
-        ? USUAL_EDIT_BYTES * Math.max(1, Math.min(page.limit(), head.seq() - page.after().seq()))
-        : head.bytes();
+    return turn.head == null ? USUAL_EDIT_BYTES : turn.head.bytes();
   }
 
   private void onAnswer(Turn turn, Answer given, long expected) {
@@ -403,6 +454,7 @@ final class FeedPass {
   }
 
   private void onPurged(String board) {
+    unavailable.remove(board);
     Place last = places.remove(board);
     if (last != null && last.hasBegun()) {
       add(new FeedEvent.Fate(board, FeedEvent.Fate.Type.PURGED));
@@ -424,7 +476,7 @@ final class FeedPass {
     var place = new Place(stage, state.era(), state.seq());
     places.put(turn.board, place);
     turn.stateReason = null;
-    if (turn.head != null && showsNews(turn.head, place)) {
+    if (turn.head != null && (turn.isUnheard() || showsNews(turn.head, place))) {
       queue.add(turn);
     }
   }
@@ -454,10 +506,14 @@ final class FeedPass {
               turn.board, isDeleted ? FeedEvent.Fate.Type.DELETED : FeedEvent.Fate.Type.UNDELETED));
     }
     long seq = former.seq() + run.edits().size();
+    if (turn.head != null && !turn.head.isOfSequencer() && turn.endSeq <= former.seq()) {
+      turn.endSeq = run.lastSeq();
+    }
+    unavailable.remove(turn.board);
     places.put(turn.board, new Place(isDeleted ? Stage.DELETED : Stage.PRESENT, run.era(), seq));
     if (run.edits().isEmpty() && run.end() == End.OPEN) {
       unavailable.add(turn.board); // It is being deleted, and waits for the outcome of a move.
-    } else if (run.end() == End.OPEN && turn.head != null && seq < turn.head.seq()) {
+    } else if (run.end() == End.OPEN && seq < turn.endSeq) {
       queue.add(turn);
     }
   }

@@ -25,10 +25,13 @@ record FeedReads(
   /**
    * Answers exactly once, by the deadline. Only what the board itself has given is taken from a
    * relay, so this server alone concludes that a board is purged or that its history is gone.
+   *
+   * @param insists whether the board is asked directly if its relay fails
    */
   void read(
       CatalogRequest.ToBoard request,
       List<Report.Site> relay,
+      boolean insists,
       long deadlineNanos,
       Consumer<Answer> answer) {
     metrics.reads().increment();
@@ -44,8 +47,8 @@ record FeedReads(
         given -> {
           if (given instanceof CatalogAnswer) {
             answer.accept(given);
-          } else if (deadlineNanos - clock.nanos() < LAST_CALL_NANOS) {
-            answer.accept(new Answer.Unknown("the relay has not read it in time"));
+          } else if (!insists || deadlineNanos - clock.nanos() < LAST_CALL_NANOS) {
+            answer.accept(new Answer.Unknown("the relay has not read it"));
           } else {
             metrics.unrelayedReads().increment();
             readDirectly(request, deadlineNanos, answer);

@@ -1,9 +1,12 @@
 package tessera.catalog;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -34,8 +37,6 @@ import tessera.runtime.Clock;
  * last survey. Only a survey that began after the request can justify an empty page.
  */
 final class FeedRequests {
-  private static final int MAX_OPEN = 256;
-
   /** A page that is being filled may take a few times its size, so only some are at a time. */
   private static final long HEAP_PER_PASS = 16L * FeedPass.PAGE_BYTES;
 
@@ -54,11 +55,16 @@ final class FeedRequests {
   private final TimeoutQueue deadlines;
   private final Clock clock;
   private final long maxPasses;
-  private final long maxPlaces;
+  private final FeedPlaces places;
   private final Map<Call, CatalogAnswer.FeedHeads> awaitingPass = new LinkedHashMap<>();
-  private int open;
+
+  /**
+   * The survey that each recent page has used up, by its cursor's fingerprint. The next request
+   * then waits for another, and the keeper need not send the same heads twice.
+   */
+  private final Map<Long, SurveyMark> usedUp = new LinkedHashMap<>();
+
   private int passes;
-  private long places;
 
   FeedRequests(
       DirectoryMirror mirror,
@@ -74,7 +80,7 @@ final class FeedRequests {
     this.clock = clock;
     long laneBytes = heap.bytes() / heap.lanes();
     this.maxPasses = Math.max(2, Math.min(MAX_PASSES, laneBytes / HEAP_PER_PASS));
-    this.maxPlaces = laneBytes / HEAP_PER_PLACE;
+    this.places = new FeedPlaces(laneBytes / HEAP_PER_PLACE, clock);
   }
 
   /** Answers exactly once, by the deadline. */
@@ -84,11 +90,18 @@ final class FeedRequests {
     if (misfit != null) {
       answer.accept(
           new Answer.Invalid(Answer.Invalid.Reason.BAD_CURSOR, "that cursor is " + misfit));
-    } else if (open >= MAX_OPEN || places > maxPlaces) {
-      answer.accept(RoutingRefusals.overloaded("this server has too many feeds; try another"));
     } else {
-      new Call(request, deadlineNanos, answer).look();
+      new Call(request, deadlineNanos, answer).begin();
     }
+  }
+
+  private static Answer tooManyFeeds() {
+    return RoutingRefusals.overloaded("this server has too many feeds; try another");
+  }
+
+  private static long fingerprintOf(BoardSelection selection, FeedCursor cursor) {
+    long seqs = cursor.places().values().stream().mapToLong(FeedCursor.Place::seq).sum();
+    return ((long) selection.hashCode() << Integer.SIZE) + seqs;
   }
 
   private @Nullable String misfitOf(FeedCursor cursor, BoardSelection selection) {
@@ -109,18 +122,18 @@ final class FeedRequests {
 
   private void startPasses() {
     while (passes < maxPasses && !awaitingPass.isEmpty()) {
-      Call call = awaitingPass.keySet().iterator().next();
+      Call call =
+          Collections.min(awaitingPass.keySet(), comparingLong(it -> places.shareOf(it.subject())));
       call.pass(requireNonNull(awaitingPass.remove(call)));
     }
   }
 
-  private final class Call {
+  private final class Call implements FeedPlaces.Holder {
     private final CatalogRequest.Changes request;
     private final BoardSelection selection;
     private final long deadlineNanos;
     private final long waitEndNanos;
     private final Consumer<Answer> answer;
-    private final int weight;
     private TimeoutQueue.@Nullable Deadline queueTimeout;
     private @Nullable FeedCursor cursor;
 
@@ -135,6 +148,8 @@ final class FeedRequests {
 
     private SurveyMark mark = SurveyMark.NONE;
     private boolean hasLooked;
+    private boolean isReading;
+    private boolean isOver;
     private long stageBeganNanos = clock.nanos();
 
     Call(CatalogRequest.Changes request, long deadlineNanos, Consumer<Answer> answer) {
@@ -143,17 +158,36 @@ final class FeedRequests {
       this.deadlineNanos = deadlineNanos;
       this.waitEndNanos = clock.nanos() + MILLISECONDS.toNanos(request.waitMillis());
       this.answer = answer;
+    }
+
+    void begin() {
       FeedCursor given = request.cursor();
-      this.weight = given == null ? 0 : given.places().size();
+      if (!places.tryTake(this, given == null ? 0 : given.places().size())) {
+        answer.accept(tooManyFeeds());
+        return;
+      }
       if (given != null) {
         var own = new TreeMap<>(given.places());
         if (!given.part().equals(selection.part())) {
           own.keySet().removeIf(board -> !selection.names(board));
         }
-        this.cursor = cursorOf(given.nextBoard(), own);
+        cursor = cursorOf(given.nextBoard(), own);
+        mark = requireNonNullElse(usedUp.remove(fingerprintOf(selection, cursor)), mark);
       }
-      open++;
-      places += weight;
+      look();
+    }
+
+    @Override
+    public String subject() {
+      return request.subject();
+    }
+
+    @Override
+    public boolean giveWay() {
+      if (!isReading) {
+        finish(tooManyFeeds());
+      }
+      return isOver;
     }
 
     private FeedCursor cursorOf(String nextBoard, SortedMap<String, FeedCursor.Place> own) {
@@ -161,7 +195,10 @@ final class FeedRequests {
     }
 
     /** A first cursor notes which boards exist already, so it needs a fresh survey. */
-    void look() {
+    private void look() {
+      if (isOver) {
+        return;
+      }
       Request question =
           mirror.directory().format() >= Formats.RELAYED_FEED
               ? new CatalogRequest.FollowHeads(selection, cursor == null, mark, settled != null)
@@ -172,7 +209,9 @@ final class FeedRequests {
 
     private void onAnswer(Answer given) {
       endStage(reads.metrics().headsMillis());
-      if (given instanceof CatalogAnswer.FeedHeads found) {
+      if (isOver) {
+        return;
+      } else if (given instanceof CatalogAnswer.FeedHeads found) {
         onHeads(found);
       } else if (given instanceof CatalogAnswer.Heads heads) {
         onHeads(new CatalogAnswer.FeedHeads(heads, Routes.DIRECT, SurveyMark.NONE, false));
@@ -196,6 +235,8 @@ final class FeedRequests {
             new Answer.Invalid(
                 Answer.Invalid.Reason.TOO_LARGE,
                 "that is too many boards for one cursor; share them with \"part\""));
+      } else if (!places.tryTake(this, heads.entries().size())) {
+        giveUp(tooManyFeeds());
       } else if (!lacksAPresent(heads)) {
         awaitingPass.put(this, found);
         queueTimeout = deadlines.at(deadlineNanos, this::onNoTurn);
@@ -227,7 +268,6 @@ final class FeedRequests {
     }
 
     private void onNoTurn() {
-      awaitingPass.remove(this);
       giveUp(RoutingRefusals.overloaded("this server is reading too many feeds; try another"));
     }
 
@@ -245,12 +285,17 @@ final class FeedRequests {
         cursor = cursorOf("", first);
       }
       passes++;
+      isReading = true;
       boolean isFirstPage = request.cursor() == null;
       var pass = new FeedPass(reads, deadlines, cursor, isFirstPage, found, deadlineNanos);
       pass.begin(
           selection,
           page -> {
             passes--;
+            isReading = false;
+            if (!page.events().isEmpty() && pass.hasUsedUpHeads()) {
+              noteUsedUp(page);
+            }
             endStage(reads.metrics().readMillis());
             settled = pass.isSettled() ? page : null;
             onPage(page, heads);
@@ -258,6 +303,13 @@ final class FeedRequests {
               deadlines.after(0, FeedRequests.this::startPasses);
             }
           });
+    }
+
+    private void noteUsedUp(CatalogAnswer.Page page) {
+      usedUp.put(fingerprintOf(selection, page.cursor()), mark.forNextRequest());
+      if (usedUp.size() > FeedPlaces.MAX_OPEN) {
+        usedUp.remove(usedUp.keySet().iterator().next());
+      }
     }
 
     private void onPage(CatalogAnswer.Page page, CatalogAnswer.Heads heads) {
@@ -283,8 +335,11 @@ final class FeedRequests {
 
     private void finish(Answer last) {
       reads.metrics().requests().increment();
-      open--;
-      places -= weight;
+      isOver = true;
+      places.leave(this);
+      if (awaitingPass.remove(this) != null) {
+        requireNonNull(queueTimeout).cancel();
+      }
       answer.accept(last);
     }
   }

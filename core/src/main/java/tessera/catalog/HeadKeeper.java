@@ -229,10 +229,8 @@ final class HeadKeeper {
   }
 
   private SurveyMark markOf(CatalogRequest.ToKeeper request) {
-    return request instanceof CatalogRequest.FollowHeads wanted
-            && wanted.mark().keeper() == self.incarnation()
-        ? wanted.mark()
-        : new SurveyMark(self.incarnation(), surveys.value(), 0);
+    return (request instanceof CatalogRequest.FollowHeads wanted ? wanted.mark() : SurveyMark.NONE)
+        .at(self.incarnation(), surveys.value());
   }
 
   /** Only a feed has use for a survey that began before its request, as a hint of news. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BoardHead;
 import tessera.api.BoardSelection;
@@ -89,9 +90,10 @@ record HeadTable(
     String prefix = selection.prefix();
     int from = indexFrom(after.compareTo(prefix) >= 0 ? after + Character.MIN_VALUE : prefix);
     int to = Math.max(from, indexFrom(prefix + Character.MAX_VALUE));
+    Predicate<String> isSelected = selection.matcher();
     return () ->
         rows.subList(from, to).stream()
-            .filter(row -> test.test(row) && selection.includes(row.board))
+            .filter(row -> test.test(row) && isSelected.test(row.board))
             .iterator();
   }
 
@@ -140,7 +142,7 @@ record HeadTable(
       long boards = 0;
       long bytes = 0;
       long unavailable = 0;
-      for (BoardEntry entry : whole.boards()) {
+      for (BoardEntry entry : withPrefix(Globs.prefixOf(glob), whole)) {
         if (Globs.matches(glob, entry.name()) && !entry.group().equals(DirectoryApp.GROUP)) {
           Row row = rowOf(entry.name());
           boards++;
@@ -151,6 +153,14 @@ record HeadTable(
       sums.add(new CatalogAnswer.Sums.Sum(boards, bytes, unavailable));
     }
     return new CatalogAnswer.Sums(sums, whole.board(request.board()) != null);
+  }
+
+  private static Iterable<BoardEntry> withPrefix(String prefix, Directory whole) {
+    return () ->
+        Stream.concat(
+                Stream.ofNullable(whole.board(prefix)),
+                whole.boardsAfter(prefix).stream().takeWhile(it -> it.name().startsWith(prefix)))
+            .iterator();
   }
 
   /** A board whose head or labels are unknown is listed as such, whatever its labels may be. */

@@ -5,11 +5,13 @@ import static tessera.server.gateway.json.RequestDeniedException.malformed;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.BoardMarks;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
+import tessera.api.FeedCursor;
 import tessera.app.SearchingApp;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.json.ClientRequest;
@@ -19,6 +21,11 @@ final class CatalogRoutes {
   private static final int USUAL_BOARDS = 1_000;
   private static final int MAX_BOARDS = 10_000;
   private static final int MIN_VESSEL_CHARS = 3;
+
+  /** A large cursor counts as this much work, since its packed size says little. */
+  private static final int LARGE_CURSOR_BYTES = 2 << 20;
+
+  private static final long HEAP_PER_PLACE = 128;
 
   private CatalogRoutes() {}
 
@@ -83,10 +90,37 @@ final class CatalogRoutes {
   /** A {@code timeoutMs} covers the wait too. Without one, the usual time follows the wait. */
   static void changes(HttpRoutes.Exchange exchange) {
     RequestValidator bearer = exchange.bearer();
+    long givenMillis = exchange.message().timeoutMillis;
+    byte[] json = exchange.body();
+    Supplier<TimedChanges> read =
+        () -> {
+          var body = new ChangesParser(json);
+          return new TimedChanges(
+              body.toRequest(bearer.rights()), body.count("timeoutMs", givenMillis));
+        };
+    if (ChangesParser.isSmall(json)) {
+      ask(exchange, read.get());
+      return;
+    }
+    exchange.markAsRead();
+    Errand errand = exchange.beginErrand();
+    errand.compute(
+        Math.max(json.length, LARGE_CURSOR_BYTES),
+        read,
+        it -> errand.keep(it.heapBytes(), () -> ask(exchange, it)));
+  }
+
+  private record TimedChanges(CatalogRequest.Changes request, long timeoutMillis) {
+    long heapBytes() {
+      FeedCursor cursor = request.cursor();
+      return cursor == null ? 0 : HEAP_PER_PLACE * cursor.places().size();
+    }
+  }
+
+  private static void ask(HttpRoutes.Exchange exchange, TimedChanges changes) {
     ClientRequest message = exchange.message();
-    var body = new ChangesParser(exchange.body());
-    CatalogRequest.Changes request = body.toRequest(bearer.rights().readable());
-    message.timeoutMillis = body.count("timeoutMs", message.timeoutMillis);
+    CatalogRequest.Changes request = changes.request();
+    message.timeoutMillis = changes.timeoutMillis();
     long waitMillis = message.timeoutMillis == ClientRequest.ABSENT ? request.waitMillis() : 0;
     exchange.ask(request, waitMillis + RequestValidator.timeoutMillis(message));
   }

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static tessera.server.gateway.json.RequestDeniedException.malformed;
 
-import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogRequest;
+import tessera.server.auth.Rights;
 import tessera.server.gateway.json.CursorText;
 import tessera.server.gateway.json.RequestKind;
 import tools.jackson.databind.JsonNode;
@@ -16,6 +16,9 @@ import tools.jackson.databind.JsonNode;
 /** Reads the body of a request for a page of the feed. */
 final class ChangesParser {
   private static final Pattern GLOB = Pattern.compile("[A-Za-z0-9._*-]{1,128}");
+
+  /** This holds the cursor of about 5,000 boards, unpacked. */
+  private static final int SMALL_BYTES = 160 << 10;
 
   private final JsonNode body;
 
@@ -27,6 +30,15 @@ final class ChangesParser {
     RequestKind.CHANGES.requireKnownFields(body.propertyNames());
   }
 
+  /** Whether the body and its cursor can be read between two other clients' requests. */
+  static boolean isSmall(byte[] json) {
+    if (json.length > SMALL_BYTES) {
+      return false;
+    }
+    String cursor = new ChangesParser(json).text("cursor");
+    return cursor == null || CursorText.unpacksWithin(cursor, SMALL_BYTES);
+  }
+
   /** Checks a glob of boards' ids. Without one, all boards are meant. */
   static String glob(String name, @Nullable String given) {
     if (given != null && !GLOB.matcher(given).matches()) {
@@ -36,8 +48,8 @@ final class ChangesParser {
     return requireNonNullElse(given, "*");
   }
 
-  CatalogRequest.Changes toRequest(List<String> readable) {
-    var selection = new BoardSelection(glob("boards", text("boards")), part(), readable);
+  CatalogRequest.Changes toRequest(Rights rights) {
+    var selection = new BoardSelection(glob("boards", text("boards")), part(), rights.readable());
     String start = text("start");
     long waitMillis = count("waitMs", 0);
     if (start != null && !start.equals("now") && !start.equals("oldest")) {
@@ -50,7 +62,8 @@ final class ChangesParser {
         selection,
         cursor == null ? null : CursorText.read(cursor),
         "now".equals(start),
-        waitMillis);
+        waitMillis,
+        rights.subject());
   }
 
   long count(String name, long otherwise) {

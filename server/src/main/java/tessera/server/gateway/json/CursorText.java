@@ -45,8 +45,11 @@ public final class CursorText {
   public static FeedCursor read(String text) {
     try {
       if (text.startsWith(VERSION)) {
-        var in =
-            new Decoder(unpack(Base64.getUrlDecoder().decode(text.substring(VERSION.length()))));
+        byte[] plain = unpack(text, MAX_PLAIN_BYTES);
+        if (plain.length > MAX_PLAIN_BYTES) {
+          throw notACursor();
+        }
+        var in = new Decoder(plain);
         FeedCursor cursor = FeedCursor.read(in);
         if (in.remaining() == 0
             && cursor.places().keySet().stream().allMatch(NameSyntax::isValid)) {
@@ -59,13 +62,20 @@ public final class CursorText {
     throw notACursor();
   }
 
-  private static byte[] unpack(byte[] packed) throws IOException {
+  /** Returns whether a client's cursor has at most so many bytes, or denies the request. */
+  public static boolean unpacksWithin(String text, int bytes) {
+    try {
+      return !text.startsWith(VERSION) || unpack(text, bytes).length <= bytes;
+    } catch (IOException | IllegalArgumentException e) {
+      throw notACursor();
+    }
+  }
+
+  /** Stops one byte beyond the limit. */
+  private static byte[] unpack(String text, int maxBytes) throws IOException {
+    byte[] packed = Base64.getUrlDecoder().decode(text.substring(VERSION.length()));
     try (var in = new InflaterInputStream(new ByteArrayInputStream(packed))) {
-      byte[] plain = in.readNBytes(MAX_PLAIN_BYTES);
-      if (in.read() >= 0) {
-        throw new IOException("too long");
-      }
-      return plain;
+      return in.readNBytes(maxBytes + 1);
     }
   }
 
