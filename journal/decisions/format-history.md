@@ -156,7 +156,7 @@ Format 13 adds these:
 | A board's era | Its id joins its two oldest eras instead of leaving one out. |
 | A history | The edits that it has cut, in its state. The answer that a replica has an unconfirmed record of missing edits. A resize keeps the absentees. A heartbeat says that the archive is full, in a bit that earlier builds ignore. |
 | A heartbeat | Whether its link is jammed, with how many hosts its sender has such trouble, and whether that is choked. |
-| Relayed feed | A read of the feed that one server refers to another, and the question and answer with which a feed follows a keeper's surveys. |
+| Relayed feed | A read of the feed that one server refers to another, the question for where a board is, and the question and answer with which a feed follows a keeper's surveys. |
 | Revisions | A change of a board's settings or an order that names one, the questions for them, and their record in a board's snapshot and in the directory. |
 | An edit | A forwarded revert's `toSeq`, and an entry that only confirms an empty revert, or rejects a version of another era. |
 | A restored board | The size and the pins with which it was created. |

@@ -37,7 +37,8 @@ public sealed interface CatalogRequest extends Request {
     READ_REVISION,
     CONFIGURE,
     RETAIN,
-    FOLLOW_HEADS
+    FOLLOW_HEADS,
+    READ_END
   }
 
   void write(Encoder out);
@@ -59,6 +60,7 @@ public sealed interface CatalogRequest extends Request {
       case READ_EDITS ->
           new ReadEdits(in.string(), EraMark.read(in), in.int31(), in.int31(), in.flag());
       case READ_STATE -> new ReadState(in.string(), RequestCodec.readSeq(in));
+      case READ_END -> new ReadEnd(in.string());
       case FIND -> new Find(in.string(), readSearch(in));
       case SURVEY_HEADS ->
           new SurveyHeads(
@@ -317,6 +319,14 @@ public sealed interface CatalogRequest extends Request {
     @Override
     public void write(Encoder out) {
       RequestCodec.writeSeq(fromSeq, out.choice(Kind.READ_STATE).string(board));
+    }
+  }
+
+  /** Asks where a board is as of a read barrier, in an empty {@link CatalogAnswer.Run}. */
+  record ReadEnd(String board) implements ToBoard {
+    @Override
+    public void write(Encoder out) {
+      out.choice(Kind.READ_END).string(board);
     }
   }
 

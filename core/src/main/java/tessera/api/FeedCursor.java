@@ -64,17 +64,11 @@ public record FeedCursor(
 
   /** Reads a cursor, which a client may have made up, or throws a {@link MalformedException}. */
   public static FeedCursor read(Decoder in) {
-    var cursor =
-        new FeedCursor(
-            (int) in.fixed64(),
-            in.string(),
-            BoardSelection.Part.read(in),
-            in.string(),
-            new TreeMap<>());
-    List<String> names = readBounded(in, Decoder::string);
-    List<EraId> eras = readBounded(in, EraId::read);
-    List<Stage> stages = readBounded(in, from -> from.choice(Stage.values()));
-    List<Integer> eraIndexes = readBounded(in, Decoder::int31);
+    FeedCursor cursor = readHead(in);
+    List<String> names = readBounded(in, MAX_BOARDS, Decoder::string);
+    List<EraId> eras = readBounded(in, names.size(), EraId::read);
+    List<Stage> stages = readBounded(in, names.size(), from -> from.choice(Stage.values()));
+    List<Integer> eraIndexes = readBounded(in, names.size(), Decoder::int31);
     if (stages.size() != names.size() || eraIndexes.size() != names.size()) {
       throw new MalformedException("columns of different lengths");
     }
@@ -88,9 +82,24 @@ public record FeedCursor(
     return cursor;
   }
 
-  private static <T> List<T> readBounded(Decoder in, Function<Decoder, T> reader) {
+  /** Reads how many boards a cursor claims to have, from its beginning alone. */
+  public static int readBoardCount(Decoder in) {
+    readHead(in);
+    return Math.min(in.int31(), MAX_BOARDS);
+  }
+
+  private static FeedCursor readHead(Decoder in) {
+    return new FeedCursor(
+        (int) in.fixed64(),
+        in.string(),
+        BoardSelection.Part.read(in),
+        in.string(),
+        new TreeMap<>());
+  }
+
+  private static <T> List<T> readBounded(Decoder in, int max, Function<Decoder, T> reader) {
     int count = in.int31();
-    if (count > MAX_BOARDS) {
+    if (count > max) {
       throw new MalformedException("too many boards");
     }
     return IntStream.range(0, count).mapToObj(unused -> reader.apply(in)).toList();

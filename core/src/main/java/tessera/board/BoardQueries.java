@@ -81,6 +81,8 @@ public final class BoardQueries {
       new FeedReader(board, reads, participant).read(page, answer);
     } else if (request instanceof CatalogRequest.ReadState state) {
       new FeedReader(board, reads, participant).read(state, answer);
+    } else if (request instanceof CatalogRequest.ReadEnd) {
+      new FeedReader(board, reads, participant).readEnd(answer);
     } else if (request instanceof CatalogRequest.Find find) {
       new BoardSearch(board, find.search()).serve(answer);
     } else if (request instanceof CatalogRequest.ReadRevision read) {

@@ -96,6 +96,12 @@ record FeedReader(Board board, ReadHandler reads, CommitParticipant participant)
     return edits;
   }
 
+  void readEnd(Consumer<Answer> answer) {
+    whenCurrent(
+        answer,
+        () -> answer.accept(new CatalogAnswer.Run(era(), List.of(), board.seq(), presentEnd())));
+  }
+
   void read(CatalogRequest.ReadState request, Consumer<Answer> answer) {
     // A replica that is behind would take its own state for the oldest, or for the present.
     whenCurrent(

@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -15,7 +14,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Answer;
-import tessera.api.BoardHead;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogAnswer.FeedHeads.Routes;
@@ -116,6 +114,10 @@ final class FeedRequests {
             .formatted(cursor.part().index(), cursor.part().count());
   }
 
+  private boolean isFormatNew() {
+    return mirror.directory().format() >= Formats.RELAYED_FEED;
+  }
+
   private int lineage() {
     return ClusterId.lineageOf(mirror.directory().cluster());
   }
@@ -137,8 +139,7 @@ final class FeedRequests {
     private TimeoutQueue.@Nullable Deadline queueTimeout;
     private @Nullable FeedCursor cursor;
 
-    /** For a start at the present: the heads that sequencers have given during this request. */
-    private final Map<String, BoardHead> presents = new HashMap<>();
+    private final Presents presents = new Presents(reads);
 
     /** The latest empty page that a fresh survey has justified. */
     private CatalogAnswer.@Nullable Page lastEmpty;
@@ -200,7 +201,7 @@ final class FeedRequests {
         return;
       }
       Request question =
-          mirror.directory().format() >= Formats.RELAYED_FEED
+          isFormatNew()
               ? new CatalogRequest.FollowHeads(selection, cursor == null, mark, settled != null)
               : new CatalogRequest.ListHeads(selection, hasLooked || cursor == null);
       hasLooked = true;
@@ -237,11 +238,14 @@ final class FeedRequests {
                 "that is too many boards for one cursor; share them with \"part\""));
       } else if (!places.tryTake(this, heads.entries().size())) {
         giveUp(tooManyFeeds());
-      } else if (!lacksAPresent(heads)) {
+      } else if (cursor != null || !request.startsNow() || presents.areCompleteWith(heads)) {
         awaitingPass.put(this, found);
         queueTimeout = deadlines.at(deadlineNanos, this::onNoTurn);
         startPasses();
       } else if (deadlineNanos - clock.nanos() > LAST_LOOK_NANOS) {
+        if (isFormatNew()) {
+          presents.askTheRest(found);
+        }
         deadlines.after(POLL_NANOS, this::look);
       } else {
         giveUp(
@@ -249,22 +253,6 @@ final class FeedRequests {
                 "a feed cannot start \"now\" while one of its boards is unavailable; a listing"
                     + " names it"));
       }
-    }
-
-    /**
-     * Notes where the boards are. Nothing could later tell which edits of a silent board came
-     * before the first cursor, so a start at the present has to wait for each board.
-     */
-    private boolean lacksAPresent(CatalogAnswer.Heads heads) {
-      if (cursor != null || !request.startsNow()) {
-        return false;
-      }
-      for (CatalogAnswer.Heads.Entry entry : heads.entries()) {
-        if (entry.head().isOfSequencer() || entry.head().isWrittenOff()) {
-          presents.put(entry.board(), entry.head());
-        }
-      }
-      return heads.entries().stream().anyMatch(it -> !presents.containsKey(it.board()));
     }
 
     private void onNoTurn() {
@@ -278,10 +266,9 @@ final class FeedRequests {
       if (cursor == null) {
         var first = new TreeMap<String, FeedCursor.Place>();
         for (CatalogAnswer.Heads.Entry entry : heads.entries()) {
-          BoardHead head = presents.getOrDefault(entry.board(), entry.head());
-          first.put(entry.board(), FeedCursor.Place.awaiting(head, request.startsNow()));
+          first.put(
+              entry.board(), FeedCursor.Place.awaiting(presents.of(entry), request.startsNow()));
         }
-        presents.clear();
         cursor = cursorOf("", first);
       }
       passes++;

@@ -139,6 +139,7 @@ class CodecsTest {
             new CatalogRequest.Configure(41, new CatalogRequest.Retain("north", 0, true)),
             new CatalogRequest.ReadEdits("north", new EraMark(ERA, 41), 10, 2_000, true),
             new CatalogRequest.ReadState("north", OptionalLong.of(3)),
+            new CatalogRequest.ReadEnd("north"),
             new CatalogRequest.Find("north", SEARCH),
             new CatalogRequest.SurveyHeads(
                 List.of(new Report.Site(new ServerId("s1"), new Address("h", 7400), "a")),

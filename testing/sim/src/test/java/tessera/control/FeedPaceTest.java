@@ -63,6 +63,30 @@ class FeedPaceTest extends FleetScenario {
   }
 
   @Test
+  void aFeedStartsNowAlthoughTheSurveysMissABoard() {
+    begin(1, 7);
+    var missed = fleet.createBoard("missed", B, C, E);
+    confirm(missed, B);
+    consumer.drain(fleet, G);
+    List.of(B, C, E).forEach(member -> fleet.network().cut(keeper(), member));
+    fleet.runFor(Duration.ofSeconds(5));
+    var late = new SimulatedConsumer(BoardSelection.ALL).startingNow();
+
+    late.store((CatalogAnswer.Page) ask(late.nextRequest(0), besideKeeper()));
+
+    confirm(missed, B);
+    fleet.network().heal();
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(late.drain(fleet, G))
+        .map(
+            it ->
+                it instanceof FeedEvent.State first
+                    ? first.state().seq()
+                    : ((FeedEvent.Edit) it).edit().seq())
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
   void aRelayThatFailsHoldsUpNoBoard() {
     begin(1, 7, 1);
     var north = fleet.createBoard("north", B, C, E);

@@ -41,6 +41,11 @@ public final class RequestCharge {
     return true;
   }
 
+  /** Returns whether less than half of the budget is taken. */
+  public boolean isRoomAmple() {
+    return inFlight.isHalfEmpty(Integer.MAX_VALUE);
+  }
+
   public void release() {
     if (--holders == 0) {
       inFlight.release(bytes);

@@ -11,7 +11,6 @@ import tessera.api.BoardMarks;
 import tessera.api.BoardSelection;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
-import tessera.api.FeedCursor;
 import tessera.app.SearchingApp;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.json.ClientRequest;
@@ -22,9 +21,10 @@ final class CatalogRoutes {
   private static final int MAX_BOARDS = 10_000;
   private static final int MIN_VESSEL_CHARS = 3;
 
-  /** A large cursor counts as this much work, since its packed size says little. */
-  private static final int LARGE_CURSOR_BYTES = 2 << 20;
+  /** Such a cursor can be read between two other clients' requests. */
+  private static final int SMALL_CURSOR_BOARDS = 8_192;
 
+  private static final long WORK_PER_PLACE = 16;
   private static final long HEAP_PER_PLACE = 128;
 
   private CatalogRoutes() {}
@@ -90,37 +90,24 @@ final class CatalogRoutes {
   /** A {@code timeoutMs} covers the wait too. Without one, the usual time follows the wait. */
   static void changes(HttpRoutes.Exchange exchange) {
     RequestValidator bearer = exchange.bearer();
-    long givenMillis = exchange.message().timeoutMillis;
-    byte[] json = exchange.body();
-    Supplier<TimedChanges> read =
-        () -> {
-          var body = new ChangesParser(json);
-          return new TimedChanges(
-              body.toRequest(bearer.rights()), body.count("timeoutMs", givenMillis));
-        };
-    if (ChangesParser.isSmall(json)) {
-      ask(exchange, read.get());
-      return;
-    }
-    exchange.markAsRead();
-    Errand errand = exchange.beginErrand();
-    errand.compute(
-        Math.max(json.length, LARGE_CURSOR_BYTES),
-        read,
-        it -> errand.keep(it.heapBytes(), () -> ask(exchange, it)));
-  }
-
-  private record TimedChanges(CatalogRequest.Changes request, long timeoutMillis) {
-    long heapBytes() {
-      FeedCursor cursor = request.cursor();
-      return cursor == null ? 0 : HEAP_PER_PLACE * cursor.places().size();
-    }
-  }
-
-  private static void ask(HttpRoutes.Exchange exchange, TimedChanges changes) {
     ClientRequest message = exchange.message();
-    CatalogRequest.Changes request = changes.request();
-    message.timeoutMillis = changes.timeoutMillis();
+    var body = new ChangesParser(exchange.body());
+    message.timeoutMillis = body.count("timeoutMs", message.timeoutMillis);
+    Supplier<CatalogRequest.Changes> read = () -> body.toRequest(bearer.rights());
+    int boards = body.boardsInCursor();
+    if (boards <= SMALL_CURSOR_BOARDS) {
+      ask(exchange, read.get());
+    } else {
+      exchange.markAsRead();
+      Errand errand = exchange.beginErrand();
+      errand.keepIfAmple(
+          HEAP_PER_PLACE * boards,
+          () -> errand.compute(WORK_PER_PLACE * boards, read, request -> ask(exchange, request)));
+    }
+  }
+
+  private static void ask(HttpRoutes.Exchange exchange, CatalogRequest.Changes request) {
+    ClientRequest message = exchange.message();
     long waitMillis = message.timeoutMillis == ClientRequest.ABSENT ? request.waitMillis() : 0;
     exchange.ask(request, waitMillis + RequestValidator.timeoutMillis(message));
   }

@@ -17,9 +17,6 @@ import tools.jackson.databind.JsonNode;
 final class ChangesParser {
   private static final Pattern GLOB = Pattern.compile("[A-Za-z0-9._*-]{1,128}");
 
-  /** This holds the cursor of about 5,000 boards, unpacked. */
-  private static final int SMALL_BYTES = 160 << 10;
-
   private final JsonNode body;
 
   ChangesParser(byte[] json) {
@@ -30,13 +27,9 @@ final class ChangesParser {
     RequestKind.CHANGES.requireKnownFields(body.propertyNames());
   }
 
-  /** Whether the body and its cursor can be read between two other clients' requests. */
-  static boolean isSmall(byte[] json) {
-    if (json.length > SMALL_BYTES) {
-      return false;
-    }
-    String cursor = new ChangesParser(json).text("cursor");
-    return cursor == null || CursorText.unpacksWithin(cursor, SMALL_BYTES);
+  int boardsInCursor() {
+    String cursor = text("cursor");
+    return cursor == null ? 0 : CursorText.boardsIn(cursor);
   }
 
   /** Checks a glob of boards' ids. Without one, all boards are meant. */

@@ -14,6 +14,7 @@ import tessera.api.Request;
 import tessera.api.Service;
 import tessera.app.App;
 import tessera.guard.GuardedApp;
+import tessera.server.gateway.connection.RequestCharge;
 import tessera.server.gateway.connection.RequestValidator;
 import tessera.server.gateway.connection.ServiceBridge;
 import tessera.server.gateway.json.ClientRequest;
@@ -175,9 +176,20 @@ final class Errand {
 
   /** Goes on if the request may keep so many more bytes until it is answered. */
   void keep(long bytes, Runnable then) {
+    keepIf(charge -> charge.tryAdd(bytes), then);
+  }
+
+  /**
+   * Works like {@link #keep}, for a request that may last long, and so must leave room for edits.
+   */
+  void keepIfAmple(long bytes, Runnable then) {
+    keepIf(charge -> charge.isRoomAmple() && charge.tryAdd(bytes), then);
+  }
+
+  private void keepIf(Predicate<RequestCharge> hasTaken, Runnable then) {
     exchange.charged(
         charge -> {
-          if (charge.tryAdd(bytes)) {
+          if (hasTaken.test(charge)) {
             then.run();
           } else {
             exchange.refuse(bridge.tooManyInFlight());

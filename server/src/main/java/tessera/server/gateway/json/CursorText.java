@@ -24,6 +24,11 @@ public final class CursorText {
   /** No cursor of {@link FeedCursor#MAX_BOARDS} is longer before its compression. */
   private static final int MAX_PLAIN_BYTES = 24 << 20;
 
+  private static final int MAX_HEAD_BYTES = 4 << 10;
+
+  /** A name, and an era of its own. */
+  private static final int MAX_PLACE_BYTES = 1 << 10;
+
   private CursorText() {}
 
   static String of(FeedCursor cursor) {
@@ -45,8 +50,9 @@ public final class CursorText {
   public static FeedCursor read(String text) {
     try {
       if (text.startsWith(VERSION)) {
-        byte[] plain = unpack(text, MAX_PLAIN_BYTES);
-        if (plain.length > MAX_PLAIN_BYTES) {
+        int maxBytes = Math.min(MAX_PLAIN_BYTES, MAX_HEAD_BYTES + MAX_PLACE_BYTES * boardsIn(text));
+        byte[] plain = unpack(text, maxBytes);
+        if (plain.length > maxBytes) {
           throw notACursor();
         }
         var in = new Decoder(plain);
@@ -62,13 +68,16 @@ public final class CursorText {
     throw notACursor();
   }
 
-  /** Returns whether a client's cursor has at most so many bytes, or denies the request. */
-  public static boolean unpacksWithin(String text, int bytes) {
+  /** Returns how many boards {@link #read} would give, without its work, or denies the request. */
+  public static int boardsIn(String text) {
     try {
-      return !text.startsWith(VERSION) || unpack(text, bytes).length <= bytes;
-    } catch (IOException | IllegalArgumentException e) {
+      if (text.startsWith(VERSION)) {
+        return FeedCursor.readBoardCount(new Decoder(unpack(text, MAX_HEAD_BYTES)));
+      }
+    } catch (IOException | IllegalArgumentException | MalformedException e) {
       throw notACursor();
     }
+    throw notACursor();
   }
 
   /** Stops one byte beyond the limit. */
