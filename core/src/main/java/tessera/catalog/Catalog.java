@@ -91,6 +91,7 @@ public final class Catalog {
             resolver,
             directories.forwarder(),
             means.addresses(),
+            new RelayTimes(),
             FeedMetrics.in(stack.metrics()),
             clock);
     this.feeds = new FeedRequests(mirror, reads, this::askKeeper, boards.heap(), deadlines, clock);

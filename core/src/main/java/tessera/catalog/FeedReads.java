@@ -8,6 +8,7 @@ import tessera.api.Answer;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.Report;
+import tessera.base.ServerId;
 import tessera.discovery.AddressDistributor;
 import tessera.discovery.BoardResolver;
 import tessera.discovery.DirectoryForwarder;
@@ -18,6 +19,7 @@ record FeedReads(
     BoardResolver resolver,
     DirectoryForwarder forwarder,
     AddressDistributor addresses,
+    RelayTimes times,
     FeedMetrics metrics,
     Clock clock) {
   private static final long LAST_CALL_NANOS = MILLISECONDS.toNanos(50);
@@ -40,11 +42,17 @@ record FeedReads(
       return;
     }
     relay.forEach(addresses::learn);
+    long askedNanos = clock.nanos();
+    List<ServerId> servers =
+        times.ordered(relay.stream().map(Report.Site::server).toList(), askedNanos);
     forwarder.ask(
-        relay.stream().map(Report.Site::server).toList(),
+        servers,
         request,
         deadlineNanos,
         given -> {
+          if (request instanceof CatalogRequest.ReadEdits) {
+            times.onRead(servers.get(0), clock.nanos() - askedNanos, clock.nanos());
+          }
           if (given instanceof CatalogAnswer) {
             answer.accept(given);
           } else if (!insists || deadlineNanos - clock.nanos() < LAST_CALL_NANOS) {

@@ -5,8 +5,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BoardHead;
 import tessera.api.BoardSelection;
@@ -155,12 +155,17 @@ record HeadTable(
     return new CatalogAnswer.Sums(sums, whole.board(request.board()) != null);
   }
 
-  private static Iterable<BoardEntry> withPrefix(String prefix, Directory whole) {
-    return () ->
-        Stream.concat(
-                Stream.ofNullable(whole.board(prefix)),
-                whole.boardsAfter(prefix).stream().takeWhile(it -> it.name().startsWith(prefix)))
-            .iterator();
+  /** A stream would first count all boards after the prefix. */
+  private static List<BoardEntry> withPrefix(String prefix, Directory whole) {
+    var found = new ArrayList<BoardEntry>();
+    Optional.ofNullable(whole.board(prefix)).ifPresent(found::add);
+    for (BoardEntry entry : whole.boardsAfter(prefix)) {
+      if (!entry.name().startsWith(prefix)) {
+        break;
+      }
+      found.add(entry);
+    }
+    return found;
   }
 
   /** A board whose head or labels are unknown is listed as such, whatever its labels may be. */
