@@ -16,4 +16,4 @@ See [the decision](../decisions/a-moves-real-reason.md). The decider takes a bar
 
 ## Test
 
-`QuotaTest.aMoveIntoAFullBoardIsRefusedAsOverloaded` and `soIsOneOfThreeBoards`, `MoveAfterUndeletionTest`, `ComebackTest`, and `DrainTest.noMoveIsAbortedByADrainAmongDistantServers`.
+`QuotaTest.aMoveIntoAFullBoardIsRefusedAsOverloaded` and `soIsOneOfThreeBoards`, `MoveAfterUndeletionTest`, and `ComebackTest`. `DrainTest.noMoveIsAbortedByADrainAmongDistantServers` passes without its fix too. The evidence for that one is a run on five real servers 160 ms apart, in which six drains aborted none of 3,890 moves, and put no replica in doubt. Three earlier runs had 33 to 66 doubts each. On a saturated machine the same run still aborted moves.

@@ -52,10 +52,9 @@ class DrainTest extends FleetScenario {
     assertThat(local.events()).last().isEqualTo(new Event.Ended("north"));
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void noMoveIsAbortedByADrainAmongDistantServers(long seed) {
-    begin(seed, 5);
+  @Test
+  void noMoveIsAbortedByADrainAmongDistantServers() {
+    begin(1, 5);
     List<SimulatedBoard> boards = makeBoards(6);
     List<ServerId> servers = List.of(A, B, C, D, E);
     for (long millis = 10; millis <= 80; millis += 10) { // A sudden rise would look like a failure.

@@ -111,7 +111,7 @@ final class PastStatesTest extends GroupScenario {
     ServerId sender = name.equals("D") ? D : F;
     network.partition(List.of(sender));
     attemptVia(sender);
-    assertLateEditIsNotInThePast();
+    assertLateEditIsNotInThePast(network::heal);
   }
 
   @Test
@@ -121,18 +121,17 @@ final class PastStatesTest extends GroupScenario {
   void neitherIsOneThatWaitedForAMajority() {
     begin(THREE);
     edit(1, 100);
-    network.partition(List.of(D));
-    network.partition(List.of(F));
+    fleet.pause(E, F);
     attemptVia(D);
-    assertLateEditIsNotInThePast();
+    assertLateEditIsNotInThePast(() -> fleet.resume(E));
   }
 
-  private void assertLateEditIsNotInThePast() {
+  private void assertLateEditIsNotInThePast(Runnable mend) {
     fleet.runFor(AGES);
     long millis = fleet.server(E).wallMillis() - 3_000;
     assertThat(board.seq()).isOne();
 
-    network.heal();
+    mend.run();
     fleet.runUntil(() -> board.seq() == 2);
 
     Violation.require(
