@@ -16,4 +16,4 @@ See [the decision](../decisions/a-moves-real-reason.md). The decider takes a bar
 
 ## Test
 
-`QuotaTest.aMoveIntoAFullBoardIsRefusedAsOverloaded` and `soIsOneOfThreeBoards`, `MoveAfterUndeletionTest`, and `ComebackTest`. `DrainTest.noMoveIsAbortedByADrainAmongDistantServers` passes without its fix too. The evidence for that one is a run on five real servers 160 ms apart, in which six drains aborted none of 3,890 moves, and put no replica in doubt. Three earlier runs had 33 to 66 doubts each. On a saturated machine the same run still aborted moves.
+`QuotaTest.aMoveIntoAFullBoardIsRefusedAsOverloaded` and `soIsOneOfThreeBoards`, `MoveAfterUndeletionTest`, and `ComebackTest`. `DrainTest.noMoveIsAbortedByADrainAmongDistantServers` passes without its fix too. With round trips of 200 ms and twice the moves it fails without it on two of three seeds, but that version did not end within four minutes on a loaded machine with the fix, and was not kept. The evidence for that one is a run on five real servers 160 ms apart, in which six drains aborted none of 3,890 moves, and put no replica in doubt. Three earlier runs had 33 to 66 doubts each. On a saturated machine the same run still aborted moves.
