@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.bench.report.Report;
@@ -57,11 +58,15 @@ final class ReaderProcess implements AutoCloseable {
   /** Prints each step with what it did to the edits, and returns the readers' exit status. */
   int publish(Report report) throws IOException {
     List<Step> steps = workload.readers();
-    List<String> lines = process == null ? List.of() : Files.readAllLines(output);
+    List<String> all = process == null ? List.of() : Files.readAllLines(output);
+    // A line whose figures are indented has the servers' counts, and may come after a later step's.
+    Predicate<String> isOfServers = line -> line.matches("\\S+  .*");
+    List<String> lines = all.stream().filter(isOfServers.negate()).toList();
     for (int i = 0; i < Math.min(steps.size(), lines.size()); i++) {
       System.out.println(
           StepLine.of(report, steps.get(i)) + lines.get(i).replaceFirst("^\\S+", ""));
     }
+    all.stream().filter(isOfServers).forEach(System.out::println);
     return status;
   }
 
