@@ -256,7 +256,9 @@ final class Options {
     List<Integer> faultsAt =
         Stream.of(killAt, pauseAt, addAt, drainAt).filter(Objects::nonNull).sorted().toList();
     require(
-        workload.faultKind() == FaultKind.NONE || faultsAt.isEmpty(),
+        workload.faultKind() == FaultKind.NONE
+            || workload.faultKind() == FaultKind.ZONE // A restart may precede it.
+            || faultsAt.isEmpty(),
         "this workload has a fault of its own");
     require(
         mostServers(workload) * workload.count("coresEach") + workload.count("sharedCores")

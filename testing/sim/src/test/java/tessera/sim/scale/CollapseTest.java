@@ -115,6 +115,20 @@ class CollapseTest {
     assertThat(afterFailover).allMatch(sample -> sample.longestMillis() < 1_000);
   }
 
+  /** On this seed a needed server stands still for seconds, just as the stand-ins begin. */
+  @Test
+  void editsThatNeedAStallingServerBesideALostZoneWaitLittleLongerThanItDoes() {
+    String options =
+        "--scene heal --servers 13 --pipelined --load 0.9 --fault-seconds 36 --seconds 0"
+            + " --stall-millis 300 --stolen 0,0,0,0,0,0,0,0,0,0,0,0,25 --slowest-cost 5"
+            + " --threads 1 --seed 2";
+
+    List<Sample> samples = SceneRun.run(SceneOptions.parse(options), System.out::println);
+
+    assertThat(samples).allMatch(sample -> sample.longestMillis() < 7_000);
+    assertThat(last(samples).waiting()).isLessThan(100);
+  }
+
   @Test
   void theBacklogOfAPowerLossClearsWhileTheLoadGoesOn() {
     List<Sample> samples =
