@@ -12,8 +12,7 @@ import tessera.base.Encoder;
  * @param hearsYou whether the sender has recently received any datagram from the recipient
  * @param complains whether the recipient has long been behind with the data that the sender has for
  *     it
- * @param headroom see {@link Liveness#announceHeadroom}
- * @param jams is always clear before {@link tessera.base.Formats#JAM_REPORTS}
+ * @param headroom see {@link Liveness#announceHeadroom}. Its upper bits hold a {@link JamReport}
  * @param vitals null before {@link tessera.base.Formats#VITALS}
  * @param unreached null before that format too, and in an outage
  */
@@ -29,7 +28,6 @@ record Heartbeat(
     Pace pace,
     boolean complains,
     long headroom,
-    JamReport jams,
     @Nullable Vitals vitals,
     @Nullable Unreached unreached) {
 
@@ -57,7 +55,6 @@ record Heartbeat(
 
   static Heartbeat read(byte[] signal) {
     var in = new Decoder(signal);
-    long word;
     return new Heartbeat(
         in.choice(KINDS),
         in.number(),
@@ -69,8 +66,7 @@ record Heartbeat(
         in.number(),
         in.choice(PACES),
         in.flag(),
-        JamReport.removedFrom(word = in.number()),
-        JamReport.in(word),
+        in.number(),
         in.remaining() == 0 ? null : new Vitals(in.int31(), in.int31(), in.int31()),
         in.remaining() == 0 ? null : Unreached.read(in));
   }
@@ -88,7 +84,7 @@ record Heartbeat(
             .number(load)
             .choice(pace)
             .flag(complains)
-            .number(jams.addedTo(headroom));
+            .number(headroom);
     if (vitals != null) {
       out.number(vitals.busyPercent()).number(vitals.diskMillis()).number(vitals.stolenPercent());
       if (unreached != null) {
