@@ -42,6 +42,27 @@ A server that has lately been late, and is the only one to reach a majority of f
 
 The tests are in `LimpingMemberTest`.
 
+## It is no longer suspected while it is in contact
+
+Each suspicion of a needed member still stalled its boards. They sent it two statuses each, refused their clients, and answered their open edits with `unknown`. After a long stall it also read the old heartbeats in its socket, which said that nobody heard it, and suspected all of its neighbours in turn.
+
+A group now overrules such a suspicion (`GroupPeers.review`), if its other members have been out of contact for over a second and it has a bare majority left. The member counts as alive until 1.6 s after it last said that it hears us, so a minority still refuses within 2 s. A fresh partition excuses nobody.
+The failure detector still suspects it, so the count of suspicions stays, and forwarded requests still go to another member.
+
+The runs are `simulate starved --scene heal --servers 10 --pipelined --load 0.9 --fault-seconds 14 --seconds 0`, on one seed, with the last server slowed. The cells give the longest wait, the edits that waited over 2 s, and the resends.
+
+| times slower; share withheld; mean stall | before | after |
+| --- | --- | --- |
+| 8; 25%; 150 ms | 4.7 s; 1,367; 4,196 | 3.7 s; 719; 1,235 |
+| 6; 35%; 250 ms | 3.7 s; 166; 5,580 | **4.0 s; 733;** 2,585 |
+| 4; 50%; 300 ms | 6.0 s; 2,264; 8,190 | 5.8 s; 1,501; 4,962 |
+| 11; 15%; 100 ms | 13.3 s; 5,519; 11,488 | **13.7 s; 5,978;** 7,521 |
+
+**The resends fall by a third to two thirds, but the longest wait hardly changes.** We had expected more. These boards already changed no views for their suspicions, and what they wait for is the member's processor. In the last row it is full throughout, although the backlog at the end fell from 4,046 edits to 915.
+Only a stand-in, or less work on that server, can shorten those waits. A stall of over 1.6 s still ends in refusals, because it cannot be told from a partition.
+
+It costs a server that is cut off from a bare majority up to 1.4 s more before it refuses. The edits that it takes meanwhile end as `unknown`.
+
 ## Returns and a loss of power
 
 These were studied with the same trace, and nothing in the groups was changed for them.

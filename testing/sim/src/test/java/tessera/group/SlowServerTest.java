@@ -77,6 +77,7 @@ final class SlowServerTest extends GroupScenario {
     }
 
     assertThat(busy.hasSequencer(A) || busy.hasSequencer(B)).isTrue();
+    assertThat(busy.on(D).status()).as("it is bypassed there").isEqualTo(Group.Status.STALLED);
     assertThat(board.on(E).status()).isEqualTo(Group.Status.MEMBER);
     confirmVia(E);
     assertThat(count(E, VIEWS_INSTALLED)).isEqualTo(views);
