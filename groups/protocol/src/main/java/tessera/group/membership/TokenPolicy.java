@@ -112,11 +112,11 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
               || peer.equals(balancerTarget)
               || bridgesBrokenLink(peer)
               || (peer.rank() == 0 && isReturnDue(peer)))) {
-        // A slow server receives acknowledgements late, so no member ever looks caught up to it.
+        // A slow server receives acknowledgements late, so no member ever looks level with its log.
+        // What it knows to be safe is just as late.
+        GroupLog groupLog = components.groupLog();
         boolean isReady =
-            isCaughtUp(peer)
-                || (replacesSlowSequencer
-                    && multicast.syncedBy(viewMembers.of(peer)) >= tokenPosition);
+            isLevelWith(replacesSlowSequencer ? groupLog.safePosition() : groupLog.last(), peer);
         // A server that resumes from a pause first waits for a heartbeat from the peer,
         // because another member may have become the sequencer in the meantime.
         if (isReady && !peer.isOverdue()) {
@@ -250,8 +250,11 @@ final class TokenPolicy implements SequencerBalancer.TokenLoad {
   }
 
   private boolean isCaughtUp(GroupPeer peer) {
-    GroupLog groupLog = components.groupLog();
+    return isLevelWith(components.groupLog().last(), peer);
+  }
+
+  private boolean isLevelWith(long position, GroupPeer peer) {
     return multicast.syncedBy(viewMembers.of(peer))
-        >= Math.max(groupLog.tokenPosition(), groupLog.last() - CAUGHT_UP_ENTRIES);
+        >= Math.max(components.groupLog().tokenPosition(), position - CAUGHT_UP_ENTRIES);
   }
 }
