@@ -61,10 +61,29 @@ The first three came together with the relays, and their gains were not measured
 
 ## With limping servers
 
-With a fifth of 60 servers losing half their time in stalls of 100 ms, three consumers kept up.
+A fifth of 60 servers lost half their time, in stalls of 100 ms, beside three consumers. They kept up. In four intervals of 3 s, the lag's p99 was 0.9, 1.6, 1.6 and 2.5 s. With the rule that leaves a slow relay it was 1.0, 1.3, 1.3 and 3.3 s, on a tree that had other changes too. **So that rule shows no clear gain,** and it stays on the argument alone. Single edits waited up to 7 s in both runs, and we did not run that fleet without consumers.
+
+**One harsher run did not keep up.** It had the 200 servers above, of which all lost 10% of their time and fourteen 40%, and first datagrams took up to 3 s. Edits had a p99 of 360 ms before the feed began.
+Every survey missed some boards, so the start at `now` took 12 to 18 s. That is why such boards are now asked themselves. Pages then took 2.4 s, for 2,900 of 4,500 edits a second. We suspect the consumer's own server or a limping relay, but did not trace it, and did not finish a run with the last two changes.
+
+## On real servers
+
+**99 one-core servers at their full share** had the relays and the first three other changes. Their hosts withheld 12% of the time, and the generator was late for a tenth of the edits. This is one run, with 16 consumers.
+
+| | before the feed | while it follows |
+| --- | ---: | ---: |
+| Edits a second, offered; in the feed | 18,600 | 18,600; all |
+| Lag, p50; p99; longest | | 0.57; 1.0; 1.4 s |
+| Quiet boards' edits, p50; p99 | 17; 195 ms | 26; 189 ms |
+| Datagrams for each edit | 5.4 | 6.0 |
+
+A page waited 337 ms for news, and 124 ms for its 109 reads, of which 0.1 were late. A survey took 121 ms, and missed 3 boards. Each consumer had only a quarter of the boards that it has in a full fleet.
+
+Six servers on a shared machine, which use no relays, gave four consumers 9,000 edits a second with a lag of 0.18 and 0.34 s. **The edits' p99 was 102 ms meanwhile, against 79 ms before and 39 ms after,** and 406 ms while the consumers read all states. The earlier code was not run beside it.
+A run of nine servers at 30,000 edits a second was saturated before its consumers began, and their lag grew to 30 s.
 
 ## What stands in the way
 
 - **The consumer's own core.** All its edits pass through one server, in datagrams and then over TCP. In the cost model, 4,700 edits a second take about a fifth of a core. More consumers spread that. Compressing the reads would save datagrams, and was not tried.
 - **The keeper.** By count, each zone's keeper receives 680 KB a second of heads at 20,000 boards, and sends 370 KB to eleven consumers. No simulation had that many boards.
-- **The rise of the edits' p99 at full size is not measured here.** The simulated fleets had the feed's traffic of one consumer, and the other load was imitated by a higher cost.
+- **The rise of the edits' p99 at full size is not measured here.** The simulated fleets had the traffic of at most three consumers, and the rest of the load was imitated by a higher cost.
