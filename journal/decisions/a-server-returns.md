@@ -68,6 +68,8 @@ Reading for such waits found [a token that went to a member far behind](../bugs/
 - **The start.** From the command, the server had caught up after 19 s, which misses the 15 s. The replay is spread thin: 43% applies entries, of which a third packs them for the history again, 14% restores checkpoints, and 10% reads the directory. Opening boards later would only move that work. A clean stop could take checkpoints, which was not tried.
 - **One core.** With 3,900 replicas on a single core, a server rejoined 75 a second before and after, with its core full. Its optimising compiler has a low priority and got 5% of the time, so an entry took about 40 µs, and the cipher an eighth of the lane. The start took 21 to 26 s, and so also met the stand-ins.
 - **A zone's return.** The 8 s among 800 servers did not repeat. The simulator had 0.3 s with 18 sound machines, and 1.1 s with 12 of which half lost 10 to 55% of their time.
+  Among 99 separate machines, with the first three changes, it was 6.2 s. The longest waits were on the busiest board and its port. One of them names a survivor that was short of processor time, and that had also held that board up for 3 s before the fault. What the return added to its work was not measured.
+  Only one server called itself slow for its rejoining, because a follower that was cut off stays in its views, and so does not count as absent (`RejoinTracker`). Its gaps are then fetched without permits. That is the next thing to try.
 - **A loss of power.** Eighteen simulated machines at the full load were all ready 9 s after the first had started, and the backlog was gone after 27 s, with their cores 74 to 95% busy for most of that. This work did not aim at it further.
   `CollapseTest.aFleetThatHasLostPowerIsReadyWithinFiveSecondsOfItsReturn` stays an expected failure. Its machines start at any time within those five seconds, and the fleet is ready after seven.
 
