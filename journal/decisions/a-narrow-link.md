@@ -49,12 +49,12 @@ All of those already end when the member is suspected, so one rule in `GroupPeer
 
 ## Real processes
 
-These are nine one-core servers on a shared machine, with `./tessera bench --workload narrow-near-limit --size .1 --set share=0.1 --set coresEach=1` and a fault of 12 s. Each is a single run. The link carries a twentieth of the server's datagrams.
+These are nine one-core servers on a shared machine, with `./tessera bench --workload narrow-near-limit --size .1 --set share=0.1 --set coresEach=1` and a fault of 12 s. The link carries a twentieth of the server's datagrams.
 
 | | the calm's p99 | the longest wait |
 | --- | ---: | ---: |
 | before, both ways | 3,228 ms | 17.4 s |
-| both ways | 81 ms | 1.7 s |
+| both ways, in two runs | 81 and 77 ms | 1.7 and 1.6 s |
 | in | 109 ms | 1.5 s |
 | out | 655 ms | **3.4 s** |
 
