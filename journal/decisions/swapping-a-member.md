@@ -11,7 +11,7 @@ Adding first gave a board of three a roster of four, in which the leaver and the
 | option | result |
 | --- | --- |
 | Keep two steps, and weigh the two servers that stay double | Not built. It is as safe, but changes every count of a majority, and keeps two view changes for each stand-in. |
-| Swap, and count the newcomer only once it is flushed | The first model's rule. The loss of the coordinator alone stops the board, if a second member has logged the swap and the newcomer has not. It is the planted bug `newcomer-needs-flush`. |
+| Swap, and count the newcomer only once it is flushed | The first model's rule. The loss of the coordinator alone stops the board, if a second member has logged the swap and the newcomer has not. |
 | Swap, and let the members log it only after the newcomer | Not built. A slow newcomer, or one broken link, would hold up every edit. |
 | Swap, and count the process that the swap's view names as if it were flushed | Chosen. That process has acknowledged nothing since the view, and the cut has all that came before. |
 
@@ -24,7 +24,7 @@ The first trial of a swap had been searched without the lemmas. Two of them fail
 
 We tried three cures for the second on paper. Asking both rosters for a fresh swap's reports, and requiring the newcomer's flush, each left a fork with one more replaced server. Trusting only a member that has delivered the swap stops the board if its coordinator dies at the wrong moment. The stale pair and a sound pair see the same, unless the roster says which view brought it. So a swapped roster names the view that first proposed it, and a coordinator that knows its own swap to be uninstalled withdraws it instead of carrying it on.
 
-The searches cover rosters of three, four and five, and two lanes of one host. One with two replaced servers ran out of memory at 57 million states, with no error.
+The random runs had 3,400 fresh seeds, 800 of them with the last rule, and `SwapUnderFaultsTest` once ran 500. The searches cover rosters of three, four and five, and two lanes of one host. One with two replaced servers ran out of memory at 57 million states, with no error.
 
 ## The history
 
@@ -43,7 +43,7 @@ A dead leaver is replaced without a guest, so a stand-in takes one view change i
 - The members did not ask a guest for history. A returning server with the last copy was then waited for by those who needed it.
 - Stand-ins no longer took turns beside a limping member, since only the new roster was checked for late members. 27 boards were wedged at once, against 5.
 - `status` could say that nothing was moving while a newcomer still copied. Its survey was from just before the swap, and its directory from just after.
-- We first counted any other process of the newcomer as a lost disk. Seed 7101678 then stopped a board of four whose newcomer had merely restarted. It now counts like a member.
+- We first counted any other process of the newcomer as a lost disk. Seed 7101678 then stopped a board of four whose newcomer had merely restarted. It now counts like a member. A guest is therefore proven already, and only a newcomer that was no guest still needs to count as if it were flushed. The model reaches that case (`EMPTY_NEWCOMER_COUNTS`), but no scenario does.
 
 ## What it costs
 

@@ -45,6 +45,10 @@ The workload `lost-zone` ran once each way, on 16 cores of a shared machine, wit
 
 The second run also had the flat limit of 0.5 s. The collections of the first were all for `Metadata GC Threshold`, which nobody had suspected. Those for `CodeCache GC Threshold`, of 300 to 410 ms, were seen in longer runs on 18 servers, and this run did not show them. A small program with a code cache of 8 MiB confirmed both halves of that option: it ends those collections, and a nearly full cache is still swept.
 
+## A restart before the loss
+
+We also ran `lost-zone` once each way with `--kill 1 --fault-for 17 --set faultAt=29 --set faultFor=15 --set seconds=52 --set warmup=8`, on a busier machine. No edit went unanswered in either, so this timing did not show [the roster of four](../bugs/roster-of-four-meets-a-lost-zone.md) on the old code. **The new code's run was the worse one:** its longest wait was 3.0 s, after the zone had returned, against 1.3 s. During the loss they had 0.8 and 0.7 s. We did not trace or repeat that.
+
 ## What stands in the way
 
 - **The stall itself.** A board of three with a zone lost needs both others until it has its stand-in.
