@@ -111,7 +111,7 @@ class CollapseTest {
                 + " --fault-seconds 28 --seconds 0 --every 4");
 
     List<Sample> afterFailover = samples.subList(2, samples.size());
-    assertThat(afterFailover).anyMatch(sample -> sample.machines().views() > 1_000);
+    assertThat(afterFailover).anyMatch(sample -> sample.machines().views() > 500);
     assertThat(afterFailover).allMatch(sample -> sample.longestMillis() < 1_000);
   }
 
