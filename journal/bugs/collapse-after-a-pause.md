@@ -8,4 +8,4 @@
 
 **The fix.** The generator's collector has more cores and memory. At a busy server the Java client lets an edit queue, and the server does not count it as a flood. [The decision](../decisions/a-backlog-keeps-its-place.md) has the figures and the costs.
 
-**The tests** are `BusyServerTest` and `AdmissionQueueTest.secondsOfLowCapacityRefuseOnlyClientsThatWouldRatherNotWait`. The workload `pause-near-limit` shows it on real processes.
+**The tests** are `PauseAtTheLimitTest`, `BusyServerTest` and `AdmissionQueueTest.secondsOfLowCapacityRefuseOnlyClientsThatWouldRatherNotWait`. The workload `pause-near-limit` shows it on real processes.
