@@ -55,8 +55,10 @@ final class ShutdownAmidMovesTest extends FleetScenario {
   @Test
   @ExpectedToFail(value = "a voter goes only by its own disk", withExceptions = Violation.class)
   void norIfOnlyTheDecidersDisksAreSlow() {
-    stopAmidMoves(G, 0, () -> slowDownAllDisksOf(List.of(D, E, F)));
-    requireThatNoMoveWasAborted();
+    for (ServerId leaver : List.of(G, H, B, D, E, F)) {
+      stopAmidMoves(leaver, 0, () -> slowDownAllDisksOf(List.of(D, E, F)));
+      requireThatNoMoveWasAborted();
+    }
   }
 
   private void slowDownAllDisksOf(List<ServerId> servers) {
