@@ -20,6 +20,7 @@
 - [A copy's label sent an apply to another board](a-label-steers-an-apply.md)
 - [A leaver erased its history before anybody had copied it](a-leaver-goes-before-the-copy.md)
 - [One mistyped time in a file killed each server that was asked](a-mistyped-offset-kills-the-server.md)
+- [A board refused edits whenever the member that it needed was late](a-needed-member-is-suspected.md)
 - [A new history file took the name of a missing one](a-pack-takes-a-missing-name.md)
 - [A read of the past made a Java session's edits expire](a-past-state-set-the-clients-clock.md)
 - [A history that had reached a quota showed as nearly empty](a-quota-has-no-alert.md)
@@ -116,11 +117,13 @@
 - [Clients took the descriptors that the log needed](clients-take-the-descriptors.md)
 - [Both clients went back in time after an undeletion, and Java after a label](clients-went-back-after-changes-without-a-seq.md)
 - [A copy on a cloned machine took a `vouch`](clone-takes-a-vouch.md)
+- [A pause near the limit collapsed the throughput](collapse-after-a-pause.md)
 - [The page erased a colleague's fields](colleagues-fields-erased.md)
 - [Commands ignored `--token`, or printed it](commands-mishandle-tokens.md)
 - [Two commands changed the numbers in users' JSON](commands-round-numbers.md)
 - [A comment or quotes became part of a setting](comment-becomes-part-of-a-setting.md)
 - [A flood of connections took the descriptors that were kept for the log](connections-take-descriptors.md)
+- [Waiting consumers, large cursors and long lists of rights held up edits](consumers-hold-up-edits.md)
 - [A working side lost to unedited survivors if the board had had more than one accepted loss](contest-after-several-losses.md)
 - [Damage that a full disk had copied was not counted at a restart](copied-damage-is-not-counted.md)
 - [Copies that only just seemed to fit used up the reserve](copies-overrun-the-reserve.md)
@@ -380,6 +383,7 @@
 - [One replica's history passed for the board's](one-replicas-history-passes-for-the-boards.md)
 - [One lost sector hid a copy that was set aside](one-sector-hides-a-copy.md)
 - [One server that turned a token down ended a Java watch](one-server-ends-a-watch.md)
+- [One subject could shut all others out of the feed](one-subject-takes-all-feeds.md)
 - [`open` denied a board that had been made since](open-denies-a-new-board.md)
 - [An undo, or the quay's form, erased a colleague's order of cranes](order-of-cranes-is-overwritten.md)
 - [An applied ordered edit was called reused after a loss](ordered-edit-is-reused-after-a-loss.md)
@@ -497,6 +501,7 @@
 - [A server that had lost its keepers refused again every ten seconds](retried-keepers-interrupt-lookups.md)
 - [A held edit was applied twice if its client slept through a loss](retry-after-a-long-sleep.md)
 - [A server that came back to a roster did not discount its first process](returning-learner-is-not-admitted.md)
+- [A returning server caught up a few hundred boards a second, on idle cores](returning-server-catches-up-slowly.md)
 - [Returning servers erased the only copies of a history](returning-servers-erase-a-history.md)
 - [The TypeScript client never replaced a revoked token](revoked-token-in-the-web-client.md)
 - [Two sides of a cluster went on for good on a whole network](rival-sides-never-meet.md)
@@ -606,6 +611,7 @@
 - [A crowd that reconnected over TLS never got in](tls-crowd-never-gets-in.md)
 - [A link with a token replaced the signed-in planner](token-in-a-link.md)
 - [A board stalled when its sequencer died just after it had changed the roster](token-passed-in-an-unheard-view.md)
+- [A sequencer passed its token to a member that had yet to catch up](token-passed-to-a-member-far-behind.md)
 - [A genuine token with a certificate's thumbprint got 401](token-with-a-thumbprint.md)
 - [A transfer under way could spend the reserve of a full disk](transfer-spends-the-reserve.md)
 - [The trial of an edit could run a member with a smaller heap out of memory](trial-overfills-a-smaller-member.md)

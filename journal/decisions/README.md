@@ -2,11 +2,13 @@
 
 `journal/index` writes this list.
 
+- [Why a pause near the limit collapsed the throughput](a-backlog-keeps-its-place.md)
 - [A deletion ends one era](a-deletion-ends-one-era.md)
 - [A move that a board denies is answered like an edit of that board](a-moves-real-reason.md)
 - [A server behind a narrow link is bypassed](a-narrow-link.md)
 - [A board that needs a late member waits for it, and does nothing else](a-needed-member-that-limps.md)
 - [A recovered directory is a new cluster id](a-recovered-directory-is-a-new-cluster.md)
+- [A returning server catches up as fast as its processor allows](a-server-returns.md)
 - [The excess of a surge waits in the clients](a-surge-waits-in-the-clients.md)
 - [One admission queue in the core](admission.md)
 - [All-clears for kept copies](all-clears-for-kept-copies.md)
@@ -111,6 +113,7 @@
 - [A server that cannot read its datagrams asks for fewer](rations.md)
 - [A sole survivor is rebuilt before its era](rebuilding-a-sole-survivor.md)
 - [A command keeps its own record of a rescue](records-of-rescues.md)
+- [The feed reads each cell through a relay](relays-for-the-feed.md)
 - [A server remembers on disk which deleted groups it has erased](remembering-deletions.md)
 - [Reorganising the code without changing its behaviour](reorganisation.md)
 - [A replacement is final: no supplanted log completes a quorum](replacement-is-final.md)

@@ -2,6 +2,7 @@
 
 `journal/index` writes this list.
 
+- [The longest wait after a zone's loss](a-lost-zones-tail.md)
 - [Trimming what the berth plan and the gateway cost an edit](app-and-gateway-costs.md)
 - [Batching by how busy the core is](batching.md)
 - [Pacing a busy server's threads to save wake-ups and system calls](beat.md)
