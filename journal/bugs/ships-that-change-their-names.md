@@ -18,7 +18,7 @@ A diff exchanges objects member by member, so no edit writes either whole. A can
 
 ## Cost
 
-A preview that books a ship reads up to 10,000 more edits, or 8 MB. A file's preview reads the board's labels, and needs the source of a copy to answer.
+A preview that books a ship reads up to 10,000 more edits. A limit of 8 MB [was a bug](a-trail-dropped-its-newest-edits.md). A file's preview reads the board's labels, and needs the source of a copy to answer.
 
 ## Test
 

@@ -110,6 +110,68 @@ final class UndoAndApplyTest {
   }
 
   @Test
+  void norAfterMegabytesOfEarlierEdits() throws Exception {
+    quays("bulk-from", "bulk-to");
+    String noted = ",'note':'" + "x".repeat(4_000) + "'}}";
+    String bulk =
+        IntStream.range(0, 40)
+            .mapToObj(i -> book("f", 100).replace("}}", noted) + ",{'op':'cancel','id':'f'}")
+            .collect(joining(","));
+    IntStream.range(0, 80).forEach(unused -> edit("bulk-from", bulk));
+    edit("bulk-from", book("a", 0));
+    String file = export("bulk-from");
+    edit("bulk-from", "{'op':'cancel','id':'a'}," + book("a", 0).replace("'a'", "'b'"));
+    assertThat(move("b", 0, "bulk-from", "bulk-to")).isTrue();
+
+    assertThatThrownBy(() -> command("put", "bulk-from", file, "--yes"))
+        .hasMessageContaining("--force");
+    assertThat(callsOn("bulk-from")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a unique member tells an object from another",
+      withExceptions = BrokenPromise.class)
+  void anUndoChangesNoOtherObjectEvenIfSiblingsShareTheirNames() throws Exception {
+    String init = "{'a':{'ship':'A','ok':false},'b':{'ship':'B','ok':true},%s}";
+    String others = "'first':{'ship':'A'},'last':{'ship':'B'}";
+    http.insist("PUT", "/v1/boards/twice", "{'app':'json','init':" + init.formatted(others) + "}");
+    edit("twice", "{'op':'replace','path':'/a/ok','value':true}");
+    edit(
+        "twice",
+        "{'op':'replace','path':'/a/ship','value':'B'},"
+            + "{'op':'replace','path':'/b/ship','value':'A'}");
+
+    String said = previewOfUndo("twice");
+
+    BrokenPromise.require(said.contains("exchanged"), "an undo changes no other object", said);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a status that is unique by chance passes for a name",
+      withExceptions = BrokenPromise.class)
+  void anUndoOfAFlagKeepsTwoStatusesThatHaveSwapped() throws Exception {
+    String init = "{'a':{'state':'busy','ok':false},'b':{'state':'idle','ok':false}}";
+    http.insist("PUT", "/v1/boards/flag", "{'app':'json','init':" + init + "}");
+    edit("flag", "{'op':'replace','path':'/a/ok','value':true}");
+    edit("flag", "{'op':'replace','path':'/a/state','value':'idle'}");
+    edit("flag", "{'op':'replace','path':'/b/state','value':'busy'}");
+
+    String said = previewOfUndo("flag");
+
+    BrokenPromise.require(!said.contains("exchanged"), "an undo keeps other changes", said);
+  }
+
+  private static String previewOfUndo(String board) throws Exception {
+    try {
+      return command("undo", board, "1");
+    } catch (IllegalStateException refusal) {
+      return refusal.toString();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a ship is followed only through the last 10,000 edits",
       withExceptions = BrokenPromise.class)

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +23,6 @@ final class HistoryCheck {
   /** A trail needs every edit and not just the moves, so it covers only the latest. */
   private static final int TRAIL_EDITS = 10_000;
 
-  private static final int TRAIL_BYTES = 8 << 20;
-
   /**
    * A board's edits after one {@code seq}, up to another.
    *
@@ -42,8 +39,6 @@ final class HistoryCheck {
   private final Change change;
   private final List<String> warnings = new ArrayList<>();
   private boolean isCharged;
-  private long readBytes;
-  private BooleanSupplier hasReadEnough = () -> false;
 
   /** A revert is an edit, so a slow attempt must not make it invalid. */
   private boolean refusesIfLate;
@@ -117,21 +112,18 @@ final class HistoryCheck {
       return;
     }
     moves.trail = trail;
-    long endBytes = readBytes + TRAIL_BYTES;
-    hasReadEnough = () -> readBytes > endBytes;
     walkLatest(
         moves.span.board(),
         moves.span.last(),
         TRAIL_EDITS,
         false,
         edit -> trail.add(edit.seq(), edit.opsJson()),
-        () -> {
-          hasReadEnough = () -> false;
-          then.run();
-        });
+        then);
   }
 
-  /** Visits so many edits up to a {@code seq}, or as many of them as can be read. */
+  /**
+   * Visits so many edits up to a {@code seq}, or those that are kept. Running late is warned of.
+   */
   private void walkLatest(
       String board,
       long last,
@@ -145,18 +137,31 @@ final class HistoryCheck {
     }
     long after = Math.max(PastRequest.OPEN, last - count);
     var isUnread = new boolean[1];
+    Consumer<String> warnIfLate =
+        why -> {
+          if (errand.isHalfSpent()) {
+            warnOfUnread(why);
+          }
+        };
     walk(
         Span.of(board, after, last),
         isMovesOnly,
         visit,
-        why -> isUnread[0] = after != PastRequest.OPEN,
+        warnIfLate.andThen(why -> isUnread[0] = after != PastRequest.OPEN),
         () ->
             walk(
                 Span.of(board, isUnread[0] ? PastRequest.OPEN : last, last),
                 isMovesOnly,
                 visit,
-                why -> {},
+                warnIfLate,
                 then));
+  }
+
+  private void warnOfUnread(String why) {
+    String warning = why + ", so this may take back half of a move";
+    if (!warnings.contains(warning)) {
+      warnings.add(warning);
+    }
   }
 
   private void findMoves(Moves moves, boolean countsAll, Runnable then) {
@@ -165,7 +170,7 @@ final class HistoryCheck {
         span,
         true,
         moves::add,
-        why -> warnings.add(why + ", so this may take back half of a move"),
+        this::warnOfUnread,
         () -> {
           moves.report(countsAll);
           then.run();
@@ -201,7 +206,7 @@ final class HistoryCheck {
       Consumer<Event.Edit> visit,
       Consumer<String> onUnread,
       Runnable then) {
-    if (span.after() >= span.last() || hasReadEnough.getAsBoolean()) {
+    if (span.after() >= span.last()) {
       then.run();
       return;
     } else if (errand.isHalfSpent()) {
@@ -235,7 +240,6 @@ final class HistoryCheck {
         page -> {
           List<Event.Edit> edits =
               page.events().stream().filter(it -> it.seq() <= span.last()).toList();
-          readBytes += edits.stream().mapToLong(it -> it.opsJson().length).sum();
           long next = page.next() == Answer.Edits.END ? span.last() : page.next();
           var rest = new Span(span.board(), next, span.last(), span.isOwn(), span.counts());
           errand.compute(
