@@ -65,26 +65,34 @@ final class DocumentMerge {
   private Container mergeMembers(Container from, Container to, Container present) {
     if (!tokens.isEmpty()) {
       places.assumeUnreplaced(tokens);
-      if (isAnother(from, inPresent, present) || isAnother(from, inTo, to)) {
+      if (misleads(inPresent, from, to) || misleads(inTo, from, present)) {
         throw conflict("exchanged for another object, or changed,");
       }
     }
-    var names = new TreeSet<String>();
-    from.forEachChild((name, unused) -> names.add(name));
-    to.forEachChild((name, unused) -> names.add(name));
     Container result = present;
-    for (String name : names) {
-      if (!areEqual(from.get(name), to.get(name))) {
-        Value merged = mergeChild(name, from.get(name), to.get(name), present.get(name));
-        result = requireNonNull(merged == null ? result.remove(name) : result.add(name, merged));
-      }
+    for (String name : differences(from, to)) {
+      Value merged = mergeChild(name, from.get(name), to.get(name), present.get(name));
+      result = requireNonNull(merged == null ? result.remove(name) : result.add(name, merged));
     }
     return result;
   }
 
-  /** A diff exchanges two objects member by member, so no edit need have written either whole. */
-  private boolean isAnother(Container from, Identities side, Container later) {
-    return inFrom.hasLeft(from, side, later) || side.hasLeft(later, inFrom, from);
+  /**
+   * Whether one side may have put another object in the place of the one that the other side has
+   * changed. A diff exchanges two objects member by member, so no edit need have written either
+   * whole. But an exchange would have taken along any unique value that the change replaces.
+   */
+  private boolean misleads(Identities side, Container from, Container changed) {
+    return (inFrom.hasLeft(tokens, side) || side.hasLeft(tokens, inFrom))
+        && !differences(from, changed).stream()
+            .allMatch(name -> inFrom.hasStayed(tokens, name, side));
+  }
+
+  private static List<String> differences(Container from, Container to) {
+    var names = new TreeSet<String>();
+    from.forEachChild((name, unused) -> names.add(name));
+    to.forEachChild((name, unused) -> names.add(name));
+    return names.stream().filter(name -> !areEqual(from.get(name), to.get(name))).toList();
   }
 
   private Container mergeElements(List<Value> from, List<Value> to, List<Value> present) {

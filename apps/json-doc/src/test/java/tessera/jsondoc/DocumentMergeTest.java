@@ -192,6 +192,32 @@ final class DocumentMergeTest {
   }
 
   @Test
+  void norIfTheDocumentNamesThatObjectElsewhereToo() {
+    String port =
+        "{'agents':[{'vessel':'Aurora'},{'vessel':'Borealis'}],"
+            + "'quay':{'b1':{'vessel':'%s','cleared':%s},'b2':{'vessel':'%s','cleared':true}}}";
+    byte[] from = bytes(port.formatted("Borealis", true, "Aurora"));
+    byte[] uncleared = bytes(port.formatted("Borealis", false, "Aurora"));
+    byte[] shifted = bytes(port.formatted("Aurora", true, "Borealis"));
+
+    assertThatThrownBy(() -> app.merge(from, uncleared, shifted, STEP_BYTES))
+        .hasMessageStartingWith("\"/quay/b1\" has been exchanged");
+    assertThatThrownBy(() -> app.merge(from, shifted, uncleared, STEP_BYTES))
+        .hasMessageStartingWith("\"/quay/b1\" has been exchanged");
+  }
+
+  @Test
+  void aUniqueValueThatHasStayedIsChangedAlthoughTwoStatusesHaveSwapped() {
+    String cranes = "{'c1':{'state':'%s','driver':'%s'},'c2':{'state':'%s','driver':'Bo'}}";
+    byte[] from = bytes(cranes.formatted("busy", "Cy", "idle"));
+    byte[] relieved = bytes(cranes.formatted("busy", "Ann", "idle"));
+    byte[] swapped = bytes(cranes.formatted("idle", "Cy", "busy"));
+
+    assertThat(app.merge(from, relieved, swapped, STEP_BYTES).steps()).hasSize(1);
+    assertThat(app.merge(from, swapped, relieved, STEP_BYTES).steps()).hasSize(1);
+  }
+
+  @Test
   void anElementIsNotAppendedTwice() {
     assertThatThrownBy(
             () -> app.merge(bytes("['a']"), bytes("['a','b']"), bytes("['a','b']"), STEP_BYTES))
