@@ -1,5 +1,6 @@
 package tessera.board;
 
+import tessera.base.Formats;
 import tessera.board.machine.BoardMessage;
 import tessera.group.api.Group;
 
@@ -55,7 +56,15 @@ public final class LoggedEdits {
   public static boolean isChangedSinceRestore(Board replica) {
     return changeMillisOf(replica) != 0
         || (replica.isCreated()
-            && replica.machine().content().timeMillis() >= replica.machine().restoreMillis());
+            && replica.machine().content().timeMillis() >= replica.machine().restoreMillis()
+            && !hasNoUndatedChange(replica));
+  }
+
+  /** A read as of a time advances a board's time too, so that counts only for want of a date. */
+  private static boolean hasNoUndatedChange(Board replica) {
+    return replica.machine().format() >= Formats.DATED_CHANGES
+        && replica.machine().restoreMillis() != 0
+        && replica.editHistory().isAsRestored();
   }
 
   /** Whether the replica knows that its group has ordered the seal. */

@@ -176,7 +176,7 @@ final class Machines {
     clockShiftMillis += millis;
   }
 
-  private long wallMillis() {
+  long wallMillis() {
     return clockShiftMillis + NANOSECONDS.toMillis(world.nanos());
   }
 

@@ -17,6 +17,7 @@ import tessera.api.BackupRequest;
 import tessera.api.CatalogAnswer;
 import tessera.api.CatalogRequest;
 import tessera.api.Command;
+import tessera.api.PastRequest;
 import tessera.api.Report;
 import tessera.api.Request;
 import tessera.backup.BackupArchive;
@@ -173,7 +174,7 @@ final class SuccessionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"nothing", "label", "deletion", "retention"})
+  @ValueSource(strings = {"nothing", "read", "label", "deletion", "retention"})
   void soDoesAnyOtherChangeButNotTheRestoresOwnRetention(String change) {
     machines.get(4).book("north", "old");
     BackupArchive archive = machines.get(1).backUp();
@@ -190,17 +191,23 @@ final class SuccessionTest {
     machines.runSeconds(2);
     Request request =
         switch (change) {
+          case "read" -> new PastRequest.AsOf("north", machines.wallMillis());
           case "label" -> new CatalogRequest.Relabel("north", Map.of("port", "Oslo"), List.of());
           case "deletion" -> new CatalogRequest.SetDeleted("north", true, false);
           default -> new Request.Retention("north", change.equals("retention") ? 90 : 0);
         };
-    assertThat(first.ask(request)).isInstanceOfAny(CatalogAnswer.Marks.class, Report.class);
+    if (change.equals("read")) {
+      assertThat(first.ask(request)).hasFieldOrProperty("hash");
+    } else {
+      assertThat(first.ask(request)).isInstanceOfAny(CatalogAnswer.Marks.class, Report.class);
+    }
     first.kill();
 
     machines.restart(1, 2, 3, 4, 5, 6);
     machines.runSeconds(20);
 
-    assertThat(OLD).allMatch(it -> machines.get(it).isFenced() != change.equals("nothing"));
+    boolean isChange = !List.of("nothing", "read").contains(change);
+    assertThat(OLD).allMatch(it -> machines.get(it).isFenced() == isChange);
   }
 
   @Test
