@@ -125,10 +125,24 @@ class QuotaTest extends FleetScenario {
     assertNoBoardIsAdmittedByAQuotaSetAfterACrashOf(D, E, F);
   }
 
+  @Test
+  void soDoesOneThatIsSetAfterItsLastServerHasRestarted() {
+    beginWithoutQuota();
+    createLargeBoard();
+    fleet.runFor(UNTIL_SUMMED);
+    fleet.crash(E, F);
+    fleet.restart(D);
+    assertNoBoardIsAdmittedByANewQuota();
+  }
+
   private void assertNoBoardIsAdmittedByAQuotaSetAfterACrashOf(ServerId... down) {
     beginWithoutQuota();
     createLargeBoard();
     fleet.crash(down);
+    assertNoBoardIsAdmittedByANewQuota();
+  }
+
+  private void assertNoBoardIsAdmittedByANewQuota() {
     fleet.runFor(UNTIL_SUMMED);
     useQuota();
     fleet.runFor(UNTIL_SUMMED);
