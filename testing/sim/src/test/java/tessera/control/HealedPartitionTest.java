@@ -1,5 +1,6 @@
 package tessera.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.sim.fleet.SimulatedFleet.A;
 import static tessera.sim.fleet.SimulatedFleet.B;
@@ -26,7 +27,9 @@ import tessera.api.Report;
 import tessera.api.Request;
 import tessera.base.ServerId;
 import tessera.directory.DirectoryApp;
+import tessera.sim.check.Violation;
 import tessera.sim.fleet.FleetLayout;
+import tessera.sim.fleet.Ops;
 
 /**
  * A and B are declared lost, but are only cut off. With three servers C goes on alone, and with
@@ -236,6 +239,23 @@ final class HealedPartitionTest extends TwoDirectoriesScenario {
     if (later instanceof Answer.Confirmed && read instanceof Answer.Found) {
       assertThat(stateVia(F)).contains("old side");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing dates a board's creation on the lost side",
+      withExceptions = Violation.class)
+  void aBoardThatLostServersHaveMadeCountsAsAChange() {
+    part(5);
+    byte[] init = Ops.INIT.getBytes(UTF_8);
+    assertThat(ask(new Request.CreateBoard("made", "berth-plan", 3, "", List.of(A, B, C), init), A))
+        .isEqualTo(new Answer.Created(true));
+
+    heal();
+
+    Answer read = ask(new Request.Read("north", OptionalLong.empty()), C);
+    Violation.require(
+        !(read instanceof Answer.Found), "no side serves without the other's changes", "%s", read);
   }
 
   @Test
