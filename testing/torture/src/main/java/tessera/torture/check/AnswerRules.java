@@ -61,6 +61,9 @@ final class AnswerRules {
               ? answer.has("retryAfterMs")
               : boards.contains(Json.text(answer, "board")) && Json.number(answer, "seq") >= 0;
       findings.require(ANSWERS, explained, "lacks board and seq, or retryAfterMs: %s", exchange);
+      if (exchange.reason().equals("no_such_board")) {
+        deny(exchange, Set.of(Json.text(answer, "board")));
+      }
     } else if (exchange.is("refused")) {
       findings.require(ANSWERS, answer.has("retryAfterMs"), "lacks retryAfterMs: %s", exchange);
     }

@@ -10,15 +10,14 @@ import static tessera.torture.check.Promise.REJECTIONS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import tessera.torture.plan.Model;
 
 /** Replays a board's edits on the model, and compares every state and rejection with it. */
 final class Replay {
   private record State(long seq, long digest, String hash) {}
 
-  /** These reasons are not the app's, so no replay shows them. */
-  private static final Set<String> OBSTACLES = Set.of("no_such_board", "over_quota");
+  /** No replay shows this reason, so {@link AnswerRules} judges it. */
+  private static final String BOARD_IS_GONE = "no_such_board";
 
   private final BoardRecord board;
   private final Findings findings;
@@ -34,7 +33,7 @@ final class Replay {
     rejections =
         board.edits.values().stream()
             .filter(edit -> edit.outcome().filter(outcome -> outcome.is("rejected")).isPresent())
-            .filter(edit -> !edit.isMultiBoard() || !OBSTACLES.contains(reasonOf(edit)))
+            .filter(edit -> !edit.isMultiBoard() || !reasonOf(edit).equals(BOARD_IS_GONE))
             .collect(groupingBy(edit -> edit.outcome().orElseThrow().seq()));
   }
 

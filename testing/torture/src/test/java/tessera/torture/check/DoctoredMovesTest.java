@@ -1,12 +1,15 @@
 package tessera.torture.check;
 
 import static tessera.torture.check.Promise.ATOMIC;
+import static tessera.torture.check.Promise.FOUNDING;
 import static tessera.torture.check.Promise.NO_CYCLE;
 import static tessera.torture.check.Promise.PENDING;
 import static tessera.torture.check.Promise.PENDING_TRUE;
+import static tessera.torture.check.Promise.REJECTIONS;
 import static tessera.torture.check.Promise.WHOLE_MOVES;
 import static tessera.torture.check.SyntheticRecord.answer;
 import static tessera.torture.check.SyntheticRecord.json;
+import static tessera.torture.check.SyntheticRecord.rejection;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,18 @@ class DoctoredMovesTest extends DoctoredRecordFixture {
   void halfAMove() {
     north.apply(underWay(north, south));
     caught(ATOMIC, "is not on all of");
+  }
+
+  @Test
+  void aMoveRejectedForADeletionThatNobodyAskedFor() {
+    s.send("s1", s.booking(north, south), rejection("no_such_board", south, 0));
+    caught(FOUNDING, "an existing board");
+  }
+
+  @Test
+  void aMoveRejectedForAQuotaThatNobodyHasSet() {
+    s.send("s1", s.booking(north, south), rejection("over_quota", south, 0));
+    caught(REJECTIONS, "true reasons");
   }
 
   @Test
