@@ -42,7 +42,8 @@ final class TrueDeletions implements Observer {
   private final Map<String, Map<Integer, Order>> orders = new HashMap<>();
   private final Map<Object, Long> askedAt = new HashMap<>();
   private final Set<GroupId> withLoss = new HashSet<>();
-  private final Set<String> everOrdered = new HashSet<>();
+  private final Set<String> purged = new HashSet<>();
+  private final Map<Tag, Long> firstAskedAt = new HashMap<>();
   private long time;
 
   TrueDeletions(ReferenceHistory reference) {
@@ -59,9 +60,10 @@ final class TrueDeletions implements Observer {
     askedAt.put(call.id(), ++time);
     if (call.request() instanceof CatalogRequest.SetDeleted order) {
       ordersOn(order.board()).put(call.id(), new Order(order.isDeleted(), time));
-      everOrdered.add(order.board());
     } else if (call.request() instanceof Command.Delete purge) {
-      everOrdered.add(purge.board());
+      purged.add(purge.board());
+    } else if (call.request() instanceof Request.Edit edit && edit.parts().size() > 1) {
+      firstAskedAt.putIfAbsent(Tag.of(edit), time);
     }
   }
 
@@ -79,9 +81,18 @@ final class TrueDeletions implements Observer {
   public void onAnswered(Call call, Answer answer) {
     long asked = requireNonNullElse(askedAt.remove(call.id()), 0L);
     judgeDenial(call, asked, answer);
-    if (answer instanceof Answer.Rejected no && no.reason().equals("no_such_board")) {
+    if (answer instanceof Answer.Rejected no
+        && no.reason().equals("no_such_board")
+        && call.request() instanceof Request.Edit edit) {
       // The outcome may be that of a much earlier attempt.
-      require(everOrdered.contains(no.board()), PROMISE, "%s got %s", call, answer);
+      long first = firstAskedAt.getOrDefault(Tag.of(edit), asked);
+      require(
+          ReferenceHistory.boardsOf(edit).contains(no.board())
+              && (purged.contains(no.board()) || canHaveBeen(no.board(), true, first)),
+          PROMISE,
+          "%s got %s",
+          call,
+          answer);
     }
     if (call.request() instanceof CatalogRequest.SetDeleted order) {
       if (answer instanceof Report.Accepted) {
