@@ -101,6 +101,38 @@ final class SwapTest extends HistoryScenario {
     recover();
   }
 
+  /** The leaver has been given up, so the newcomer is no guest, and no view has proven its log. */
+  @Test
+  void soIsOneWhoseNewcomerHasNeverBeenInAView() {
+    begin(THREE);
+    Submission edit = confirmVia(E);
+    fleet.pause(D);
+    fleet.runFor(ofSeconds(20));
+    ServerId coordinator = board.hasSequencer(E) ? E : F;
+    ServerId witness = coordinator.equals(E) ? F : E;
+    drainD();
+    runUntilNext(coordinator, VIEWS_PROPOSED);
+    network.cutOneWay(coordinator, G);
+    network.cut(witness, G);
+    runUntilNext(coordinator, ROSTERS_PROPOSED);
+    assertThat(count(G, VIEWS_INSTALLED)).isZero();
+
+    // The witness alone logs the swap.
+    network.partition(List.of(witness), true, false);
+    fleet.runFor(MOMENT);
+    fleet.crash(coordinator);
+    network.heal();
+    network.cut(witness, G);
+    fleet.resume(D);
+    fleet.runFor(ofSeconds(4)); // The witness leaves the view, from which G could be flushed.
+    network.heal();
+
+    confirmVia(witness);
+    assertThat(fleet.count(ROSTERS_CARRIED_ON)).isPositive();
+    assertThat(board.on(G).appliedEdits()).containsOnlyOnce(edit.id());
+    recover();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMajorityOfTheOldRosterAloneCannotGoOnFromASwap(boolean meetsAnEmptyNewcomer) {
