@@ -39,6 +39,7 @@ final class HistoryHandoverTest extends HistoryScenario {
     fleet.heal();
     fleet.runFor(ofMinutes(2)); // The page that was under way may have to time out.
     fleet.runUntil(() -> !board.roster().contains(D));
+    assertThat(board.roster()).containsAnyElementsOf(seconds == 2 ? List.of(G) : List.of(G, A));
     assertThat(wholeCopies()).isEqualTo(3);
   }
 

@@ -47,12 +47,16 @@ final class SlowServerTest extends GroupScenario {
 
     fleet.runFor(ofSeconds(8));
     assertThat(board.hasSequencer(D)).isFalse();
+    assertThat(count(VIEWS_INSTALLED)).as("while its link is narrow").isEqualTo(views);
 
     network.heal();
+    fleet.runUntil(() -> board.hasView(D, E, F));
+    long viewsAtReturn = count(VIEWS_INSTALLED);
     fleet.runUntil(() -> board.hasSequencer(D));
     assertThat(count(VIEWS_INSTALLED))
-        .as("each member installs its return")
-        .isLessThanOrEqualTo(views + 3);
+        .as("each member installs its return, and the token passes without a view")
+        .isLessThanOrEqualTo(views + 3)
+        .isEqualTo(viewsAtReturn);
     recover();
   }
 

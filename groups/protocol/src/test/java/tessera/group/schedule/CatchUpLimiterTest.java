@@ -40,7 +40,7 @@ final class CatchUpLimiterTest {
   void lateAnswersDoNotSlowSmallCatchUps() {
     assertThat(catchUpsInTenSeconds(1_000, 300)).isBetween(1_700, 64 * 34);
     assertThat(catchUpsInTenSeconds(64 << 10, 300)).isBetween(450, 18 * 34);
-    assertThat(catchUpsInTenSeconds(1 << 20, 300)).isBetween(60, 75);
+    assertThat(catchUpsInTenSeconds(1 << 20, 300)).isBetween(60, 71);
   }
 
   @Test
