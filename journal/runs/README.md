@@ -47,6 +47,7 @@
 - [How fast a history is copied](rate-of-a-history-copy.md)
 - [The feed, the past, the listing and search under load](readers-under-load.md)
 - [A second reading of replaced tests, and joint restarts on real servers](second-reading-of-history-and-restarts.md)
+- [Tests that were changed during the work on speed](tests-changed-for-speed.md)
 - [Tests that depended on their seeds](tests-that-depended-on-their-seeds.md)
 - [Tests that had been weakened](tests-that-had-been-weakened.md)
 - [An independent test of the past, diffs, labels, the feed, search and the policy](the-six-additions-as-a-user.md)
