@@ -43,7 +43,7 @@ A dead leaver is replaced without a guest, so a stand-in takes one view change i
 - The members did not ask a guest for history. A returning server with the last copy was then waited for by those who needed it.
 - Stand-ins no longer took turns beside a limping member, since only the new roster was checked for late members. 27 boards were wedged at once, against 5.
 - `status` could say that nothing was moving while a newcomer still copied. Its survey was from just before the swap, and its directory from just after.
-- We first counted any other process of the newcomer as a lost disk. Seed 7101678 then stopped a board of four whose newcomer had merely restarted. It now counts like a member. A guest is therefore proven already, and only a newcomer that was no guest still needs to count as if it were flushed. The model reaches that case (`EMPTY_NEWCOMER_COUNTS`), but no scenario does.
+- We first counted any other process of the newcomer as a lost disk. Seed 7101678 then stopped a board of four whose newcomer had merely restarted. It now counts like a member. A guest is therefore proven already, and only a newcomer that was no guest still needs to count as if it were flushed. The model reaches that case (`EMPTY_NEWCOMER_COUNTS`), and so does `SwapTest`. The planted bug was dropped as harmless for a while, which a review found to be wrong.
 
 ## What it costs
 

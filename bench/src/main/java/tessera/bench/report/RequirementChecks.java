@@ -96,6 +96,7 @@ public final class RequirementChecks {
   static Optional<String> recoveryLine(Report report) {
     return Optional.of(new RequirementChecks(report))
         .filter(musts -> musts.first.harm().hasVictim() || hasBurst(report.setup()))
+        .filter(musts -> !Double.isNaN(musts.worstGoodput())) // The run ended too soon to tell.
         .map(
             musts ->
                 Text.format(
