@@ -31,18 +31,22 @@ class FeedPaceTest extends FleetScenario {
     begin(1, 7);
     var near = fleet.createBoard("near", A, D, G);
     var remote = fleet.createBoard("remote", B, C, E);
+    // This keeps heartbeats flowing. A stranger that far away is suspected before it can answer.
+    fleet.createBoard("shared", B, C, E, D, G);
     consumer.drain(fleet, G);
     confirm(remote, B);
     confirm(near, A);
-    List.of(B, C, E).forEach(it -> fleet.network().delay(it, G, MILLISECONDS.toNanos(250)));
-    List.of(B, C, E).forEach(it -> fleet.network().delay(G, it, MILLISECONDS.toNanos(250)));
+    // A board that is so far from the keeper misses the surveys, and is unavailable, not late.
+    ServerId reader = keeper().equals(G) ? D : G;
+    List.of(B, C, E).forEach(it -> fleet.network().delay(it, reader, MILLISECONDS.toNanos(250)));
+    List.of(B, C, E).forEach(it -> fleet.network().delay(reader, it, MILLISECONDS.toNanos(250)));
     fleet.runFor(Duration.ofSeconds(5));
 
-    assertThat(boardsOfNextPage()).containsExactly("near");
+    assertThat(boardsOfNextPage(reader)).containsExactly("near");
 
     confirm(near, A);
     fleet.runFor(Duration.ofSeconds(1));
-    assertThat(boardsOfNextPage()).containsExactlyInAnyOrder("near", "remote");
+    assertThat(boardsOfNextPage(reader)).containsExactlyInAnyOrder("near", "remote");
   }
 
   @Test
@@ -148,8 +152,9 @@ class FeedPaceTest extends FleetScenario {
         .send(consumer.nextRequest(30_000), besideKeeper());
   }
 
-  private List<String> boardsOfNextPage() {
-    var page = (CatalogAnswer.Page) ask(consumer.nextRequest(0), G);
+  private List<String> boardsOfNextPage(ServerId reader) {
+    var page = (CatalogAnswer.Page) ask(consumer.nextRequest(0), reader);
+    assertThat(page.unavailable()).isEmpty();
     consumer.store(page);
     return page.events().stream().map(FeedEvent::board).toList();
   }
