@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.base.Member;
+import tessera.base.ServerId;
 import tessera.group.api.Configuration;
 import tessera.group.api.Roster;
 import tessera.group.api.View;
@@ -363,6 +364,7 @@ final class CoordinatingPhase implements MembershipPhase {
     return configuration
         .installersAmong(present, member -> hasRoom(member) && !isSlow(member))
         .map(members -> configuration.next() == null ? withGuests(members, present) : members)
+        .filter(members -> ServerId.onDistinctHosts(members.stream().map(Member::server).toList()))
         .map(
             members ->
                 new View(number, members, configuration, eraBeganMillis, certainProgress, false))
