@@ -27,4 +27,4 @@ It is not fixed. The edit stays readable in the kept copy, and `status` lists th
 
 ## Test
 
-`HistoryWithoutMajorityTest.evenIfItEndsWithTheLastEditOfThatCopy` is expected to fail.
+`HistoryWithoutMajorityTest.evenIfItEndsWithTheLastEditOfThatCopy` is expected to fail. Its first form ended with a burst of large edits, and passed on the seeds where a checkpoint or a comparison of hashes followed the last one. It now ends with one small edit after a rest, and that edit alone is missing on each of eight seeds.

@@ -96,10 +96,12 @@ final class HistoryWithoutMajorityTest extends HistoryScenario {
     begin(FIVE.withSmallSettings());
     fleet.crash(G, H);
     makeHistory();
-    fleet.runFor(ofSeconds(1));
+    // After that rest no checkpoint is due, which would show that this edit was safe.
+    long last = confirmVia(D).seq();
+    fleet.runFor(ofSeconds(6));
     fleet.crash(D, F);
     fleet.restart(G);
-    fleet.runUntil(() -> board.on(G).seq() == EDITS);
+    fleet.runUntil(() -> board.on(G).seq() == last);
     fleet.crash(E);
     loseAllWhoMadeTheEdits();
 
