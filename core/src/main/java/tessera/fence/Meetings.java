@@ -83,6 +83,9 @@ public final class Meetings implements ClusterCheck.Fencing {
   /** The running servers that are kin, that fence this one, or that are fenced by it. */
   private final Map<Address, Report.Introduction> met = new LinkedHashMap<>();
 
+  /** Rivals that others have named, once for each telling that still waits for the probe. */
+  private final List<Standing> hearsay = new ArrayList<>();
+
   private final Set<Long> strangers = new LinkedHashSet<>();
   private int turn;
   private int recordedTurn;
@@ -230,14 +233,17 @@ public final class Meetings implements ClusterCheck.Fencing {
     lanes.tell(0, first -> first.meetAnew(address, first.adoption.cluster().id()));
   }
 
-  /** Ranks servers that another server of this cluster has just met. */
+  /** Ranks servers that another of this cluster has met, unless they are struck off meanwhile. */
   void onTold(List<Standing> rivals) {
     int lifts = fence.record().lifts();
     ClusterId own = adoption.cluster();
+    hearsay.addAll(rivals);
     probe.check(
         health -> {
+          List<Standing> standing = rivals.stream().filter(hearsay::contains).toList();
+          rivals.forEach(hearsay::remove);
           if (lifts == fence.record().lifts() && own.equals(adoption.cluster())) {
-            rivals.stream()
+            standing.stream()
                 .filter(rival -> verdictOn(rival, worksFor(rival.cluster().id(), health)).fences())
                 .forEach(fence::raise);
           }
@@ -525,6 +531,7 @@ public final class Meetings implements ClusterCheck.Fencing {
 
   private void strikeOff(Address address, Predicate<Standing> isOver) {
     Predicate<Standing> matches = isOver.and(rival -> rival.address().equals(address));
+    hearsay.removeIf(matches);
     fence.forgetUnrecorded(entry -> matches.test(entry.rival()));
     if (fence.isMirrorCurrent() && fence.record().rivals().stream().anyMatch(matches)) {
       recorder.lift(List.of(address), unused -> {});
