@@ -38,7 +38,7 @@ test("a search finds a field here, marks a copy, and says how other boards match
   const own = await createBoard("sought", [
     { ...gannet, vessel: "Gannet", fields: { imo: "9321483" } },
   ]);
-  const copy = await createBoard("sought-trial", [{ ...gannet, vessel: "MSC Skua" }]);
+  const copy = await createBoard("sought-trial", [{ ...gannet, vessel: "MSC Shearwater" }]);
   await api("PATCH", `/v1/boards/${copy}/labels`, { copiedFrom: "sought@1" });
   const { page } = await open("ada", [own]);
   await page.keyboard.press("f");
@@ -46,9 +46,9 @@ test("a search finds a field here, marks a copy, and says how other boards match
 
   await dialog.getByRole("combobox").fill("imo:9321483");
   await expect(dialog.getByRole("option")).toContainText("Gannet");
-  await dialog.getByRole("combobox").fill("Skua");
+  await dialog.getByRole("combobox").fill("Shearwater");
   await expect(dialog).toContainText("only the start of a vessel’s name");
-  await dialog.getByRole("combobox").fill("MSC Skua");
+  await dialog.getByRole("combobox").fill("MSC Shearwater");
   await expect(dialog.getByRole("option")).toContainText("What-if copy");
 });
 
