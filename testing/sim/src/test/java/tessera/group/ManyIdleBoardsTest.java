@@ -52,6 +52,8 @@ final class ManyIdleBoardsTest extends GroupScenario {
 
     SimulatedBoard last = idle.get(BOARDS - 1);
     fleet.runUntil(() -> last.isOn(D));
+    // Two steps fill a turn's slice. Steps that took no time would leave no queue to overtake.
+    board.roster().forEach(it -> fleet.server(it).setDeliveryNanos(ofMillis(2).toNanos()));
     fleet.planner("ines").via(D).submit(last);
     for (int rounds = 0; last.on(D).replica().group().status() != Status.MEMBER; rounds++) {
       assertThat(rounds).isLessThan(100);
