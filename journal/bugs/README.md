@@ -5,6 +5,7 @@
 - [A board was 404 in the first moment of a restore](404-as-a-restore-begins.md)
 - [A backup saved two boards under one name](a-backup-has-one-name-twice.md)
 - [One bad sector condemned much that could be read](a-bad-sector-condemns-its-neighbours.md)
+- [A board that the lost side has made does not count as a change](a-board-made-on-the-lost-side.md)
 - [A checkpoint that asked for no room could spend the reserve of a full disk](a-careless-checkpoint-spends-the-reserve.md)
 - [A clean stop left confirmed edits only in the front log, and did not wait for its deposit](a-clean-stop-leaves-the-log-open.md)
 - [A copy gave up while the only holder rebooted](a-copy-passes-over-a-silent-holder.md)
@@ -24,6 +25,7 @@
 - [A new history file took the name of a missing one](a-pack-takes-a-missing-name.md)
 - [A read of the past made a Java session's edits expire](a-past-state-set-the-clients-clock.md)
 - [A history that had reached a quota showed as nearly empty](a-quota-has-no-alert.md)
+- [One read of a restored cluster fenced the old one](a-read-counted-as-a-change-of-a-restored-cluster.md)
 - [A redundant copy could become the last one](a-redundant-copy-was-the-last.md)
 - [A renumbering as the manual described it was not recorded](a-renumbering-by-the-manual-is-not-recorded.md)
 - [The remedy `restore --trial` worked, but failed after two minutes](a-repeated-trial-restore-fails.md)
@@ -34,6 +36,7 @@
 - [A resize forgot an absentee that had the last history](a-resize-forgets-an-absentee.md)
 - [A restart during a recovery of the directory lost a board's pins](a-restart-during-a-recovery-loses-pins.md)
 - [A restart renewed each subject's ration of audit records](a-restart-renews-the-ration.md)
+- [A quota missed a board whose last server had restarted](a-restarted-survivor-told-no-size.md)
 - [A restored cluster had no history](a-restore-has-no-history.md)
 - [A resumed watch got a snapshot although the history had its edits](a-resumed-watch-skips-edits.md)
 - [A revert lacked the guards of an edit](a-revert-was-no-ordinary-edit.md)
@@ -45,7 +48,9 @@
 - [Putting the folder `front` back recovered nothing](a-start-without-the-front-log-is-final.md)
 - [A stray's old disk fenced the whole fleet](a-strays-old-disk-fences-the-fleet.md)
 - [A survivor that needed a snapshot erased its history](a-survivor-erases-its-history.md)
+- [A swap put two lanes of one host in a view](a-swap-puts-two-lanes-of-a-host-in-a-view.md)
 - [A flipped bit in a last write lost a confirmed edit, although the write was known to be synced](a-synced-write-is-taken-for-a-torn-one.md)
+- [A `put` doubled a ship after 8 MB of edits](a-trail-dropped-its-newest-edits.md)
 - [Abandoned requests ran a server out of memory](abandoned-requests.md)
 - [An abandoned upload of history was served under wrong seqs](abandoned-upload-under-wrong-seqs.md)
 - [A mistaken `accept-loss` deleted a working board for good](accept-loss-deletes-a-working-board.md)
@@ -68,6 +73,7 @@
 - [An import dropped the history that it had not yet imported](an-import-gives-up-history.md)
 - [A random seed delivered a view where an edit had been](an-old-disk-beside-a-torn-batch.md)
 - [A server that a board had outgrown could not be drained](an-outgrown-server-is-never-drained.md)
+- [An undo in a document misjudged which object is which](an-undo-misjudged-which-object-is-which.md)
 - [A history file with an unreadable index was never freed](an-unreadable-pack-is-never-freed.md)
 - [A client's page of history waited behind the copy of that history](answer-waits-behind-a-copy.md)
 - [A cached roster called history gone, and refused edits for good](answers-from-a-cached-roster.md)
