@@ -50,3 +50,24 @@ Clients resent edits in the calm, because they left servers that were merely bus
 | the disk is busy | 26 | 31 |
 
 The typical edit waits for the tunnel. The slowest ones wait for admission on the server that is busiest at that moment.
+
+## After the work on speed
+
+This is one run of `190f98b4`, with three lanes and the same load and faults, on other machines. One server lost 24% of its time to the hypervisor, and the others at most 5%. A round trip between servers took 8.1 ms, with a p99 of 55, which is nearly three times the first run's. Every edit was applied, no answer was wrong, and all boards matched.
+
+**The servers carried the peak for five minutes, but with far longer waits than before. Only the narrow link cost less.**
+
+| phase | p50; p99 of quiet boards, ms | longest wait | views |
+| --- | ---: | ---: | ---: |
+| calm, all 295 s | 34; 2,546 | 32 s | 53,624 |
+| its first 205 s, in six parts | 28 to 36; 303 to 1,080 | 14 s | 1,932 |
+| a pause of 3 s, during the calm's backlog | 50; 9,626 | 29 s | 14,488 |
+| a kill | 48; 2,399 | 8.1 s | 7,704 |
+| its return after 8 s, which had caught up 20 s later | 38; 7,163 | 32 s | 53,069 |
+| one link is cut to 10 Mbit/s for 15 s | 39; 2,471 | 13 s | 19,645 |
+
+**The new rule for narrow links fired five times in the calm,** on five servers, and twice more after the narrow link had healed. Each time cost about 12,000 views. The worst waits began when four servers shed their work within 23 s. The tunnels were at their limit, so the jams were probably real, but shedding only moved them to the next server.
+
+The first 205 s were worse than the first run too, without that rule. The slowest 1% of the edits spent 566 ms in admission and 189 ms waiting for a sequencer. We suspect the starved server, whose clients now [stay with it](../decisions/a-backlog-keeps-its-place.md) because no other has time. Two runs on different machines cannot tell the code's part from the machines'.
+
+**What stands in the way** of a p99 of 50 ms here is first the tunnel, whose round trip alone has a p99 of 20 to 55 ms. Next, three lanes are over 80% busy at this rate, so one slow machine is full.
