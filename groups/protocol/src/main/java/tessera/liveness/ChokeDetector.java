@@ -12,6 +12,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * link is narrow. So a server that has been late is no witness, and accuses nobody. Between two
  * prompt servers, the jam is blamed on the one that has at least twice as many. A bad network, or a
  * fleet that is short of processor time, therefore chokes nobody.
+ *
+ * <p>A network at its limit jams now one server and now another, and each that shed its work would
+ * jam the next. So no server becomes choked for a minute after a neighbour was.
  */
 final class ChokeDetector {
   /** One jam may be a fault of the path between two servers. */
@@ -26,7 +29,10 @@ final class ChokeDetector {
   /** The signs stop when the work has gone, and the groups need time to do without this server. */
   private static final long HOLD_NANOS = SECONDS.toNanos(5);
 
+  private static final long AFTER_NEIGHBOUR_NANOS = SECONDS.toNanos(60);
+
   private long lateUntilNanos;
+  private long barredUntilNanos;
   private long chokedUntilNanos;
   private boolean isChoked;
   private int jammedHosts;
@@ -46,8 +52,12 @@ final class ChokeDetector {
     int troubled = others.countHosts(HeartbeatMonitor::isJamBuilding);
     jammedHosts =
         isPrompt && !isSlow ? Math.min(troubled, JamReport.NO_WITNESS) : JamReport.NO_WITNESS;
+    if (!isChoked && others.countHosts(HeartbeatMonitor::isChoked) > 0) {
+      barredUntilNanos = nowNanos + AFTER_NEIGHBOUR_NANOS;
+    }
     boolean isFound =
         isPrompt
+            && nowNanos >= barredUntilNanos
             && troubled >= MIN_WITNESSES
             && others.countHosts(it -> it.witnessesJam(troubled, nowNanos)) >= MIN_WITNESSES;
     chokedUntilNanos = isFound ? nowNanos + HOLD_NANOS : chokedUntilNanos;

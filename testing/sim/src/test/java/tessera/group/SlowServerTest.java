@@ -61,6 +61,29 @@ final class SlowServerTest extends GroupScenario {
   }
 
   @Test
+  void jamsThatGoFromServerToServerChokeOnlyOneInAMinute() {
+    beginWithNarrow(D);
+    network.heal();
+    fleet.runUntil(() -> board.hasView(D, E, F) && board.isCaughtUp());
+    fleet.runUntil(() -> board.hasSequencer(D));
+
+    assertThat(isChokedByANarrowLink(E)).isFalse();
+    fleet.runFor(ofSeconds(60));
+    assertThat(isChokedByANarrowLink(E)).isTrue();
+  }
+
+  private boolean isChokedByANarrowLink(ServerId server) {
+    network.narrow(server, NARROW_BYTES);
+    boolean wasChoked = false;
+    for (int i = 0; i < 40; i++) {
+      keepBusy(ofMillis(100));
+      wasChoked |= fleet.server(server).stack().liveness().isChoked(server);
+    }
+    network.heal();
+    return wasChoked;
+  }
+
+  @Test
   void aBoardThatNeedsItKeepsItAndChangesNoView() {
     begin(THREE);
     var busy = fleet.createBoard("busy", D, A, B);
