@@ -16,6 +16,7 @@
 - [A step of a diff overwrote a member that a colleague had added](a-diff-overwrites-a-new-member.md)
 - [A server was fenced again by rivals that it had found wiped](a-fence-rose-on-old-hearsay.md)
 - [A member with a full history held up the drain of any other](a-full-member-holds-up-drains.md)
+- [A network at its limit choked one server after another](a-full-network-chokes-server-after-server.md)
 - [After `give-up-last-write`, a version with its era matched another edit](a-given-up-write-reuses-a-seq.md)
 - [A kept copy does not give its last edit back to the history](a-kept-copy-withholds-its-last-edit.md)
 - [A kept copy without a name](a-kept-copy-without-a-name.md)
