@@ -14,6 +14,8 @@ The rule blames a server that has twice as many jams as its witnesses. That rule
 
 No server becomes choked for a minute after a neighbour was. By the times in that run's logs, this would have left two of its seven false findings. The run was not repeated.
 
+The first form also counted the server's own other lanes, and a neighbour that had died while it was choked. A review found both, and neither has a test.
+
 ## Test
 
 `SlowServerTest.jamsThatGoFromServerToServerChokeOnlyOneInAMinute`.

@@ -20,4 +20,4 @@ The three seeds of `SwarmTest`.
 
 ## Cost
 
-If such a swap is unfinished and a third member is down, the board waits for that member.
+If such a swap is unfinished when the lane comes back, the board can be left without a view. By a review's reading, that happens while a third member is down, slow or without room, or if the returned lane coordinates. The coordinator should leave one of the two lanes out, and check both majorities again.

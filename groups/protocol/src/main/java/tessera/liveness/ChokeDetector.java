@@ -52,7 +52,7 @@ final class ChokeDetector {
     int troubled = others.countHosts(HeartbeatMonitor::isJamBuilding);
     jammedHosts =
         isPrompt && !isSlow ? Math.min(troubled, JamReport.NO_WITNESS) : JamReport.NO_WITNESS;
-    if (!isChoked && others.countHosts(HeartbeatMonitor::isChoked) > 0) {
+    if (!isChoked && others.hasChokedHost()) {
       barredUntilNanos = nowNanos + AFTER_NEIGHBOUR_NANOS;
     }
     boolean isFound =

@@ -83,6 +83,13 @@ final class Neighbourhood {
     return hosts.size();
   }
 
+  /** The last heartbeat of a neighbour that has since failed says nothing of the present. */
+  boolean hasChokedHost() {
+    return neighbours.stream()
+        .filter(it -> it.isChoked() && !it.server().sameHost(self))
+        .anyMatch(it -> it.flapDamper().verdict() == Verdict.ALIVE);
+  }
+
   int countSlowHosts() {
     return countHosts(it -> it.isSlow() && !it.server().sameHost(self));
   }
