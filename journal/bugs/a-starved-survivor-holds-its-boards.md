@@ -34,7 +34,7 @@ Only scene A resembles the real server. In a trace of seed 1, the socket is back
 
 B and C first led to the wrong conclusion that nothing had become worse. In traces of seed 1, their slow server loses contact with its peers before the cut, and its socket is hardly backlogged while the edits pile up. Its datagrams probably wait in the modelled kernel, where no ration sees them.
 
-In A the newer code is worse on all three seeds, and resends 38 to 55% more. These changes were undone or made one at a time:
+In A the newer code is worse on all three seeds, and resends 38 to 55% more. Seeds 4 and 5 gave 7.8 and 15.0 s, against 7.6 and 12.5. These changes were undone or made one at a time:
 
 | Change to `41ac60f0` | Longest wait in A |
 | --- | --- |
