@@ -48,6 +48,7 @@
 - [Opening and saving an export replaced calls and changed values](a-spreadsheet-rewrites-an-export.md)
 - [A stand-in had no history, even when only one other copy was left](a-stand-in-has-no-history.md)
 - [Putting the folder `front` back recovered nothing](a-start-without-the-front-log-is-final.md)
+- [A starved survivor holds its boards while a zone is lost](a-starved-survivor-holds-its-boards.md)
 - [A stray's old disk fenced the whole fleet](a-strays-old-disk-fences-the-fleet.md)
 - [A survivor that needed a snapshot erased its history](a-survivor-erases-its-history.md)
 - [A swap put two lanes of one host in a view](a-swap-puts-two-lanes-of-a-host-in-a-view.md)

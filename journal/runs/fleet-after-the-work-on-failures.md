@@ -56,7 +56,7 @@ The figures are those of the machines' progress lines. Eight machines had waits 
 The least possible wait is the time to notice the loss and change one view, which is under a second.
 
 The survivor that was suspected most, 4,600 times, ran on the machine that lost 34% of its time, and that was idle for 0.4%. It could not read all of its input even in the calm, where its boards simply passed it by. Without the zone they needed it. It took 52 s to find the zone's servers gone, few of its 130 boards got a stand-in, and up to 43 had no majority. Moves spread the wait to the other boards of their ports.
-We matched three of the eight machines' slowest ports with that server's log, and did not trace the waits of 12 to 18 s.
+We matched three of the eight machines' slowest ports with that server's log, and did not trace the waits of 12 to 18 s. [The bug's entry](../bugs/a-starved-survivor-holds-its-boards.md) has what the simulator showed.
 
 ### Where the time goes
 

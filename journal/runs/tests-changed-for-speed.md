@@ -49,3 +49,14 @@ These follow from intended changes. The old tests do not hold, so they were not 
 - `UndeletionTest` expects the true answer at once, where it allowed one abort. `UndoAndApplyTest`, `MoveAfterUndeletionTest`, `AbandonedFeedsTest`, `FewerLanesTest` and `ConnectedMajorityTest` have lost marks of expected failure.
 - These waited for a roster of four, and now wait for the same step of a swap: `HistoryScenario`, `DrainTest.aMemberIsNotShownAsEmpty…`, `RosterChangeTest.aLeaverThatAsks…` and two cases of `FullDiskAndASecondFaultTest`.
 - `Nemesis` excuses fewer fences. `SmokeTest` and the release's checks check more.
+
+## A second review
+
+A second reviewer read the tests that were changed to mend the merged work, and accepted all of them: `FeedPaceTest`, `ManyIdleBoardsTest`, `HistoryWithoutMajorityTest`, a search of the page, the pairing of `no-joint-majority`, `ShutdownAmidMovesTest` and `InDoubtTest`. It ran none. It left these points open:
+
+- `ManyIdleBoardsTest` now shows its limit only for steps that cost 2 ms, and not for a warm server.
+- The former set-up of `FeedPaceTest` showed that a far board can stay `unavailable`, which has no test now.
+- `ShipTrail.MAX_NOTES` drops the newest bookings without a warning, from 50,000 on.
+- A label that was set on a restored cluster before `upgrade finalize` may not count as its change afterwards.
+
+The test of the fixes to losses and wrong answers made five finds, all of which have entries in [the bugs](../bugs/README.md). No tester has tried the speed work, the swaps, or the fixes of those finds.
