@@ -14,6 +14,7 @@
 - [Measurements of earlier versions](earlier-measurements.md)
 - [The reproductions of earlier bugs, again](earlier-reproductions-again.md)
 - [800 servers under faults](eight-hundred-servers-under-faults.md)
+- [Failures near the limit, before and after the work on them](failures-near-the-limit.md)
 - [Measuring each kind of fault on real processes under load](failures-of-scale.md)
 - [Figures of the manual for commits before the front log](figures-before-the-front-log.md)
 - [The fixes of release 7e778559](fixes-of-7e778559.md)
